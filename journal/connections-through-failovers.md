@@ -119,3 +119,7 @@ Three scenes with sleeping threads, of 1, 2 and 41, all passed without the fix f
 - **Slowing a hot durable actor** while its bytes wait.
 - **An egress node's replacement that ends nothing.** [It ends connections between replies](egress-replacement.md).
 - If an egress node has died with the worker, the thaw waits 1.2 s for it.
+
+## A second reader of the bytes that are copied once
+
+A model that had not written it found that the copy could keep [wrong bytes from a spoilt attempt](bugs/a-sleeper-that-wakes-in-a-pause.md). That is fixed.

@@ -19,3 +19,5 @@ There is no safe instant on such a connection, so the test now ends one loop aft
 **What no rule can do.** A reply that is silent for 15 s while another request is held looks exactly like one that is over. And `stop-timeout` still ends what is left.
 
 Set aside, by reasoning only: handing the sockets to a successor on the same host would end nothing, but fleets replace hosts. Ending the sending side towards the server has Go's and nginx's drop their streams.
+
+A model that had not written it checked the argument, by reading. It holds for a node that cannot read the records. It shows that some length of silence must end a reply; 15 s is a choice, against how long the held request waits.

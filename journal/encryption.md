@@ -24,7 +24,7 @@ One key covers one pack, with a few thousand frames at most, so a repeat within 
 
 ## What stays plain
 
-- **Manifests.** They hold packs' names and sizes. So collection, quotas, pins and followers needed no change and no key.
+- **Manifests.** They hold packs' names and sizes. So collection, quotas, pins and followers needed no change and no key. A follower that keeps a [mirror](mirrors.md) does get the key.
 - **Checksums** stay, and are of the encrypted bytes. The tag could replace them, but then a follower could not verify what it stores, and a wrong key would look like damage, to which a worker responds by saving everything anew.
 - **Host files.** Every actor can read them on its host, and the store checks each part against the file's hash, which it could not under a key.
 - **Images.** They are a tenant's and not an actor's, so they would need keys and a delivery of their own. That is not built, and the manual says so.

@@ -46,3 +46,8 @@ Any program's direct read on the machine, or a kernel without the tracepoint, br
 
 Two typical agents' pauses in the fifth second after a failover went from 5 to 11 ms to 2 to 4, in one run each at a load of 45. Their first two or three pauses are still 20 to 170 ms on four saturated cores, mostly in stopping and reading the threads.
 `TestOnlyADirectReadMakesACutWaitForTheKernel` is the test, and the two tests of late dirtying now run with the count.
+
+## Attempt to break it, by a model that had not written it
+
+The count of direct reads was read, and not run on XFS or btrfs. A volume that a new worker attaches to has no stamp, and waits. A program that the kernel skips counts as a read. Actors have no asynchronous I/O.
+The stamp did [outlast a spoilt attempt](bugs/a-sleeper-that-wakes-in-a-pause.md), which is fixed.

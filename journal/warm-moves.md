@@ -155,3 +155,8 @@ Three typical agents of 500 MiB were moved at once, five times, on four busy cor
 
 A lone move of such an agent is 0.04 s of cut, 0.07 of volume and sandbox, 0.14 of processes and 0.03 of commit and thaw. The processes are mostly the copy of memory; for Node 0.02 is the search for OpenSSL's symbols.
 A follower's mirror for each move was only reasoned about: it would put the writing of all files before the move, and so lengthen a drain on a spot notice.
+
+## Attempt to break it, by a model that had not written it
+
+Ten actors with 48 MiB of memory and changing files went to one worker on `SIGUSR1`, and back on another. In 349 answers each checked all its pages and blocks. None failed, was wrong or went back, and no loss was reported.
+Each worker took 20 s to empty, on four cores that also ran test suites. That was not compared with a build without turns. By reading, a turn delays a round by 0.8 s at most.

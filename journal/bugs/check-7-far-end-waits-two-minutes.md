@@ -17,6 +17,7 @@ The controller reads the head, and applies the rule by which a forwarding worker
 **What is left.** While the head still names the dead worker, because no other takes the actor, the two minutes remain. This wait is now the defined behaviour, since connections outlive failovers.
 Take two runs that are alike until some instant: in one a worker then starts, and in the other none ever does. Promise 5 allows the first 60 s, and a durable connection must outlive it. So a reset before then is wrong in one of them.
 The second minute is slack. `TestAFarEndWaitsWhileNoWorkerTakesItsActor` has the only worker come back after 12 s, and the connection carries on.
+A model that had not written this argument checked it: the egress node cannot know the verdict before it hears the restored cut's claim, so it holds without `--durable-connections` too.
 No byte is lost or wrong meanwhile, and it takes a second fault. Two fixes were thought through, and neither was built:
 - A shorter wait that the source keeps renewing. It would reset connections that a slow target now takes over, and would not cover the target's death or a planned restart.
 - Going by the leader's view of the worker. It also gives up on a worker that is only slow to restart, and that may still take its actors and their connections back.
