@@ -102,3 +102,23 @@ The dead workers' leases had ended after 6.9 s, and no other did. But the actors
 These changes have run only with 60 workers or fewer.
 The price is that the survivors' own checkpoints can be 15 s older during a storm.
 Priorities inside the store would serve takeovers first without the leader's word. They were not built: what it refuses has already cost it a handshake, and another maker's S3 has none.
+
+## Attempt to break it, by a model that had not written it
+
+**A storm could last for ever.** It ended only once 50 or fewer actors waited, so a few that could not be restored held everyone's commits for 15 s, and all compaction and collection.
+These are the simulator's storms with 2,250 actors on 45 workers, watched for 150 s:
+
+| Fault | Before | Now |
+|---|---|---|
+| A zone is lost, with or without room for its actors | 4.3 s | 4.3 s |
+| And 60 of them fail to rebuild, or their heads cannot be read | Never ended | 14.3 s |
+| 20 workers of all zones die; two zones do | 30; 47 s | 24; 41 s |
+
+A storm now ends 10 s after too few are left to begin one, and an actor counts for a minute at most (`TestActorsThatCannotBeRestoredProlongNoStorm`).
+Counting an actor out at its first failures would be quicker, but a congested store fails them all, just when the storm is needed. The price is that restores which have waited for over a minute get no precedence.
+By reading, resumes count as failovers do, so a steady twentieth of all actors in mid-resume would still keep one up.
+
+**Sweeps could queue without bound.** Each suspension calls for one, and 192 groups allow a worker one in 4.8 s. With an instance ending each second, 1,427 of 1,800 still waited after half an hour, each with its garbage and a goroutine.
+The pace now doubles for each two minutes that a sweep has waited, and 375 do (`TestSweepsKeepUpWithInstancesThatEnd`). A plain deadline would release a lost zone's sweeps all at once.
+By arithmetic, a survivor's 37 sweeps of 1,024 groups now take six minutes in place of 16, the last at four times the pace. That has not run at size.
+A distant service's slow listings were suspected first, and are harmless: with one group, many sweeps begin before the first has put the next off.

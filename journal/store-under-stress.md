@@ -53,3 +53,21 @@ But not all nodes were `ready` 120 s later, and the reason was not kept. Killing
 
 That still loses some pack 20% of the time. The chance is the share of the other zones' nodes that have a stripe in common with a given one, and those same nodes are a repair's sources.
 So 2% would mean a repair of 20 minutes. A sixth parity shard (6+6) would make it none, for 2.0 bytes on disk and the links in place of 1.72. Neither was built.
+
+## Attempt to break it, by a model that had not written it
+
+**What keeps a node from being ready for minutes.** One cause was reproduced, and it needs no power cut. Whether it was the one on those machines is unknown.
+A pack is committed without its slowest holder's shard, and that node rebuilds four at a time, each followed by a rest of at least its own length, or a second.
+Of 15 nodes in one process, one took 30 ms for each write of a shard and 400 for each sync. After 640 puts in 14 s it rebuilt 2.6 shards a second in an idle store, and still lacked 146 a minute later. Nothing was logged, as nothing failed.
+A host that withholds processors does the like, as that counts as lag: with the process stopped for 30 ms in every 60, an empty node rebuilt 36 small shards a second in place of 220. The bound of three rests holds only for a dead node's shards.
+
+A node now logs such a backlog; that was checked by hand, and has no test. Its pace is unchanged: each of those packs lacks only one shard, and a quicker pace would need its cost to commits measured on real disks.
+The first guess was a state that only the routine audit clears, which tests run every second and 48 nodes every four minutes. But 48 nodes in one process with the real pace, crashed together four times under puts, were ready 3 to 15 s after the last put. Their disks were in memory, without `O_DIRECT`.
+
+| Tried | Result |
+|---|---|
+| Isolations of 150 to 350 ms under gets, listings and swaps (`TestLinearizableThroughEarlyElections`) | Ten runs with 290 early candidacies were linearizable. Reads ask a quorum and use no lease, so no election's timing can make one stale |
+| Nine store processes, paused 252 times for 150 to 350 ms in four minutes, under seven real actors, 102 suspensions and a worker's death | No call failed or was wrong, and bystanders' sampled ages stayed under 1.2 s at an interval of 1 s. Storage levelled off at 0.8 to 1.0 GB |
+| The rolling upgrade from 235eed42 in both orders, on three store nodes; a tenant that fills the store | Those tests pass |
+
+Channels, the bounds on listings and the single entry for a swap and its deletions were otherwise only read. So was the filler, which has still met no real service.
