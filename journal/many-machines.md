@@ -102,4 +102,4 @@ At f8d734b8, on nodes of two cores, with one client of four cores for every thre
 
 The clients used most of their cores and the store under a third, so that throughput is a lower bound. Repair did not speed up with the nodes; its pacing has changed since.
 
-The power of all 48 was cut under load, which dropped unsynced writes but kept direct ones. Puts went on within 11 s, and all 33,941 acknowledged packs were right. But not all nodes were `ready` within two minutes, and we did not record why.
+The power of all 48 was cut under load, which dropped unsynced writes but kept direct ones. Puts went on within 11 s, and all 33,941 acknowledged packs were right. But not all nodes were `ready` within two minutes, and we did not record why. [A slow node's missed shards](store-under-stress.md#attempt-to-break-it-by-a-model-that-had-not-written-it) can do that.
