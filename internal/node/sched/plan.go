@@ -127,7 +127,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 			a.need, o.Faults = 0, 0
 		}
 		a.ahead, a.slow = false, o.Stored > small && now.Sub(a.captured) > followerAim
-		a.faults = [2]time.Duration{a.faults[1], o.Faults}
+		a.faults, a.rewritten = [2]time.Duration{a.faults[1], o.Faults}, [2]float64{}
 		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
 		if o.Stored <= small {
 			a.storing = smooth(a.storing, min(now.Sub(a.captured), a.Interval/storeShare))
@@ -136,6 +136,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 	case o.Provisional:
 		a.size, a.pause, a.resting, a.fresh = o.Stored, smooth(a.pause, min(o.Pause, longCut)), false, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+		a.rewritten = [2]float64{a.rewritten[1], o.cost()}
 		if a.lag(o); o.Promoted {
 			a.promoting, a.promoted, a.free = true, now, a.hurried
 		}

@@ -12,6 +12,8 @@ type lead struct {
 	// provisional says that the present cut is one, and fresh that one has just ended. The next is due at streamAt.
 	provisional, fresh bool
 	streamAt           time.Time
+	// rewritten is what its last two held, less their growth. The lesser counts, so that one burst delays nobody.
+	rewritten [2]float64
 	// delivering counts those that the follower is being sent, and promoting says that the store is being sent one.
 	delivering int
 	promoting  bool
@@ -61,7 +63,7 @@ func (p *Plan) followerPeriod() time.Duration {
 	var round float64
 	for _, a := range p.actors {
 		if a.ahead && a.followed {
-			round += float64(a.size)
+			round += min(a.rewritten[0], a.rewritten[1])
 		}
 	}
 	return max(followerAim, time.Duration(round/followerRate*float64(time.Second)))
