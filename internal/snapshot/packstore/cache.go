@@ -191,7 +191,10 @@ func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
 			err = s.packs.writeCache(key, part, off)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return writeBack(cachePath(s.packs.cache, key))
 }
 
 // StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Store.WithCache].
