@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -41,7 +44,7 @@ type followed struct {
 	last, due time.Time
 }
 
-// Follow replaces the list of the actors to follow. The copies of others expire.
+// Follow replaces the list of the actors to follow. The copies of others expire, or go sooner if their actors have ended.
 func (h *Host) Follow(ids []string) {
 	f := &h.following
 	f.mu.Lock()
@@ -51,6 +54,24 @@ func (h *Host) Follow(ids []string) {
 	for _, id := range ids {
 		if f.byID[id] = old[id]; old[id] == nil {
 			f.byID[id] = &followed{id: id, due: time.Now().Add(followAfter)}
+		}
+	}
+	if left := slices.DeleteFunc(slices.Collect(maps.Keys(old)), func(id string) bool { return f.byID[id] != nil }); len(left) > 0 {
+		time.AfterFunc(followSoonest, func() { h.dropEnded(left) })
+	}
+}
+
+// dropEnded gives the room of those actors that have exited or been removed to other copies.
+func (h *Host) dropEnded(ids []string) {
+	for _, id := range ids {
+		h.mu.Lock()
+		w := h.warm[id]
+		unused := w != nil && h.instances[id] == nil
+		if h.mu.Unlock(); !unused {
+			continue
+		}
+		if head, err := h.repo.Heads.Get(w.ctx, id); errors.Is(err, heads.ErrNotFound) || err == nil && (head.State == heads.Removed || head.State == heads.Exited) {
+			h.drop(w)
 		}
 	}
 }
@@ -116,7 +137,9 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 		h.mu.Unlock()
 	}
 	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !w.cache.Receiving() {
-		h.drop(w)
+		if h.drop(w); busy {
+			slog.Info("no room to follow a busy actor", "id", id, "reason", err)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)

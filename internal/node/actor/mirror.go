@@ -49,7 +49,7 @@ func (h *Host) noteFetched(w *warmCopy, bytes uint64) {
 	if w.busy {
 		m.busyAt = time.Now()
 	}
-	if m.lag += bytes; w.busy && m.lag >= mirrorLag {
+	if m.lag += bytes; w.mirrorDue() {
 		if m.lag = 0; m.stale == nil {
 			m.stale = make(chan struct{}, 1)
 			go h.keepMirror(w, m.stale)
@@ -58,6 +58,12 @@ func (h *Host) noteFetched(w *warmCopy, bytes uint64) {
 	} else if m.size > 0 && time.Since(m.busyAt) > mirrorFor {
 		go h.dropMirror(w)
 	}
+}
+
+// mirrorDue does not let a large copy that has none wait for more bytes: at its first look
+// the actor was young, and its keys may not have come. Precondition: Host.mu is held.
+func (w *warmCopy) mirrorDue() bool {
+	return w.busy && (w.mirror.lag >= mirrorLag || w.mirror.size == 0 && w.followed > smallVolume)
 }
 
 func (h *Host) keepMirror(w *warmCopy, stale chan struct{}) {

@@ -195,3 +195,19 @@ func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
 		t.Error("the request is never answered")
 	}
 }
+
+func TestOneLargeProvisionalCutDelaysNoNeighbour(t *testing.T) {
+	w := newWorld(1, reference(budgetRate/10))
+	s, neighbour := w.addStreamer(fullSize()), w.addStreamer(fullSize())
+	w.follow(time.Minute, s, neighbour)
+	for s.load = steady(1e9); s.streamed < 2e9; {
+		w.run(10 * time.Millisecond)
+		if s.actor.phase == cutting && s.now.Sub(s.actor.began) > time.Second {
+			s.load = fullSize()
+		}
+	}
+	w.run(30 * time.Second)
+	if neighbour.noteAge(); neighbour.worst > 4*time.Second {
+		t.Errorf("it was %v old", neighbour.worst)
+	}
+}
