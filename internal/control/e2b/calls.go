@@ -29,7 +29,7 @@ func (b sandbox) explain(ctx context.Context, err error) error {
 	}
 	if isNotFound(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		if now, lookErr := b.find(ctx, b.id()); isNotFound(lookErr) || lookErr == nil && (now.paused() || now.exited()) {
-			return rpc.Errorf(connect.CodeUnavailable, "%w: it was paused, or ended before the stream completed", notRunningError{b.id()})
+			return rpc.Errorf(connect.CodeUnavailable, "%w: the sandbox was killed or reached its end of life, or is paused", notRunningError{b.id()})
 		}
 	}
 	return bare(err)
