@@ -45,6 +45,8 @@ type tip struct {
 	Taken []string `json:"taken,omitempty"`
 
 	etag string
+	// salvaged says that it stands in for a stored one that is lost.
+	salvaged bool
 }
 
 func (t tip) end() uint64 { return t.Filed + uint64(len(t.Recent)) }
@@ -57,11 +59,14 @@ type log struct {
 
 func (l log) tipKey() string { return tipPrefix + l.tenant }
 
+func (l log) segmentPrefix() string { return Prefix + "segments/" + l.tenant + "/" }
+
 // segmentKey names the segment with the record after a number.
 func (l log) segmentKey(after uint64) string {
-	return fmt.Sprintf("%ssegments/%s/%d", Prefix, l.tenant, after/segment)
+	return fmt.Sprint(l.segmentPrefix(), after/segment)
 }
 
+// get also returns the tag of an object that is damaged.
 func (l log) get(ctx context.Context, key string, into any) (etag string, err error) {
 	var data []byte
 	if err := blob.Retry(ctx, 0, func(ctx context.Context) (err error) { data, etag, err = l.store.Get(ctx, key); return err }); err != nil {
@@ -72,7 +77,7 @@ func (l log) get(ctx context.Context, key string, into any) (etag string, err er
 		data, err = io.ReadAll(r)
 	}
 	if err = cmp.Or(err, json.Unmarshal(data, into)); err != nil {
-		return "", fmt.Errorf("%w: %s: %w", format.ErrCorrupt, key, err)
+		return etag, fmt.Errorf("%w: %s: %w", format.ErrCorrupt, key, err)
 	}
 	return etag, nil
 }
@@ -92,6 +97,8 @@ func (l log) put(ctx context.Context, key string, value any, cond blob.Condition
 func (l log) tip(ctx context.Context) (t tip, err error) {
 	if t.etag, err = l.get(ctx, l.tipKey(), &t); errors.Is(err, blob.ErrNotFound) {
 		return tip{}, nil
+	} else if errors.Is(err, format.ErrCorrupt) {
+		return l.salvage(ctx, t.etag, 0)
 	}
 	return t, err
 }
@@ -111,6 +118,11 @@ func (l log) page(ctx context.Context, t tip, after uint64) (records []Record, _
 
 // append swaps in t with more records. After an error that may still land.
 func (l log) append(ctx context.Context, t tip, records []Record) error {
+	if t.salvaged {
+		if err := l.markGap(ctx, t); err != nil {
+			return err
+		}
+	}
 	for ; len(t.Recent) >= segment; t.Recent, t.Filed = t.Recent[segment:], t.Filed+segment {
 		if err := l.put(ctx, l.segmentKey(t.Filed), t.Recent[:segment], blob.Condition{}); err != nil {
 			return err
@@ -153,8 +165,12 @@ func Read(ctx context.Context, store blob.Store, tenant string, after uint64) ([
 		return nil, fmt.Errorf("%w: use %d to %d, or 0 for the oldest record that is kept", ErrCursor, t.Dropped, t.end())
 	}
 	records, err := l.page(ctx, t, after)
-	if packstore.Lost(err) {
-		return nil, fmt.Errorf("%w: the store has lost the records up to %d, so go on after that", ErrCursor, (after/segment+1)*segment)
+	if !packstore.Lost(err) {
+		return records, err
 	}
-	return records, err
+	for packstore.Lost(err) {
+		after += segment - after%segment
+		_, err = l.page(ctx, t, after)
+	}
+	return nil, fmt.Errorf("%w: the store has lost the records up to %d, so go on after that", ErrCursor, after)
 }

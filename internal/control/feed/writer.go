@@ -49,6 +49,9 @@ func (w *writer) apply(records []Record) {
 // catchUp reads the tip, and the records that the writer has yet to see.
 func (w *writer) catchUp(ctx context.Context) (tip, error) {
 	t, err := w.log.tip(ctx)
+	if err == nil && t.etag == "" {
+		t, err = w.log.salvage(ctx, "", w.applied)
+	}
 	if err != nil {
 		return t, err
 	}
