@@ -141,9 +141,7 @@ func (s *Scheduler) sightAll(t *tenure, r *Report) {
 			listed = append(listed, listing{in.ID, a})
 		}
 	}
-	for _, in := range r.Standbys {
-		s.inherit(t, in)
-	}
+	s.sightStandbys(t, r)
 	if t.listed = listed; len(listed) != len(t.running) {
 		gone := maps.Clone(t.running)
 		for _, l := range listed {

@@ -18,6 +18,8 @@ type standby struct {
 	unknown bool
 	// answered says that the Prepare is over.
 	answered bool
+	// listed is the version of the last report that has had the finished copy, or 0.
+	listed uint64
 	// rival says that it races a start on a worker that is not silent, and won that this has been told to give up.
 	rival, won bool
 }
@@ -79,6 +81,24 @@ func (a *actor) standBy(prepare Command) {
 	a.standby = &standby{command: prepare}
 	prepare.target.node.expect(&prepare, 1)
 	prepare.target.standbys[a] = struct{}{}
+}
+
+// sightStandbys takes the copies in a report. One that an earlier report had and this one lacks is gone, and so is its
+// claim to that worker's memory. A report that crosses a Drop brings such a copy back.
+func (s *Scheduler) sightStandbys(t *tenure, r *Report) {
+	for _, in := range r.Standbys {
+		s.inherit(t, in)
+		if a := s.actors[in.ID]; a != nil && a.standby != nil && a.standby.command.target == t && a.standby.answered {
+			a.standby.listed = r.Version
+		}
+	}
+	for _, a := range t.standbys.sorted() {
+		if sb := a.standby; sb.listed != 0 && sb.listed < r.Version && !sb.failed {
+			sb.failed, sb.unknown = true, true
+			t.node.expect(&sb.command, -1)
+			s.touch(a)
+		}
+	}
 }
 
 // inherit takes a worker's word for a copy, which an earlier leader may have asked for.
