@@ -48,6 +48,12 @@ var goals = map[Kind]Kind{
 	Suspend: Suspended, Remove: Removed, Expire: Removed, Update: "",
 }
 
+// IsRequest tells requests from states and use.
+func (k Kind) IsRequest() bool {
+	_, ok := goals[k]
+	return ok
+}
+
 // Itself is who asks for what no user has.
 const Itself = "stet"
 
@@ -71,7 +77,7 @@ type Event struct {
 // A Note is an event on its way to the feed.
 type Note struct {
 	Event
-	// Keys are unique, and sort in the order of the notes. Indexed says that the index holds this one.
+	// Keys are unique, and sort in the order of the notes. Indexed says that the index holds this one, or is about to.
 	Key     string `json:"key"`
 	Indexed bool   `json:"indexed"`
 	// Found says that the leader has found the actor in this state, which an earlier one may have recorded.
@@ -117,8 +123,8 @@ func follow(last Record, n Note) (Record, bool) {
 		r.Asked, r.Asker = "", "" // It has long failed.
 		return r, last.Actor != ""
 	}
-	if goal, isRequest := goals[n.Kind]; isRequest {
-		if goal != "" {
+	if n.Kind.IsRequest() {
+		if goals[n.Kind] != "" {
 			r.Asked, r.Asker = n.Kind, r.By
 		}
 		return r, true

@@ -24,9 +24,9 @@ import (
 )
 
 const (
-	// While the index holds maxIndexed notes, it gets no more of states and drains, so that a mass failover does not wait for them.
-	// The next leader finds those states by itself.
-	maxIndexed = 1000
+	// Once the index holds maxIndexed notes, those of states and drains wait in a backlog. It gets them backlogStep at a time,
+	// which is one transaction, so that leases and a mass failover never wait for more.
+	maxIndexed, backlogStep = 1000, 100
 	// yieldFor bounds how long feeds wait for the end of a mass failover.
 	yieldFor = 2 * time.Minute
 	// meterTimeout bounds the wait for a worker's reading. The head's then does.
@@ -39,11 +39,16 @@ type noter struct {
 	keeper *feed.Keeper
 	// suffix sets this term's keys apart.
 	suffix string
+	// backlogged tells that the backlog has grown.
+	backlogged chan struct{}
 
 	// The term's lock guards the rest.
 	count   uint64
 	indexed int
 	seen    map[string]notedState
+	// backlog has the keys of the notes that the index has yet to get, in order, and unsent those of the notes that are not released.
+	backlog []string
+	unsent  map[string]feed.Note
 	// owed has the actors that were found running and have no note yet, until compared is set.
 	owed     []string
 	compared bool
@@ -61,6 +66,7 @@ type notedState struct {
 // newNoter carries on with the notes that earlier leaders have left in the index.
 func newNoter(t *Term, actors int, left []feed.Note) *noter {
 	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, actors), indexed: len(left)}
+	n.backlogged, n.unsent = make(chan struct{}, 1), map[string]feed.Note{}
 	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
 	slices.SortFunc(left, func(a, b feed.Note) int { return strings.Compare(a.Key, b.Key) })
 	for _, note := range left {
@@ -76,11 +82,41 @@ func (t *Term) FeedGrown(tenant string) <-chan struct{} { return t.notes.keeper.
 
 func (n *noter) addLocked(note feed.Note) {
 	n.count++
-	if note.Key = fmt.Sprintf("%012x-%s", n.count, n.suffix); note.Indexed {
-		n.indexed++
-		n.t.queueLocked(index.PutNote(note))
+	switch note.Key = fmt.Sprintf("%012x-%s", n.count, n.suffix); {
+	case !note.Indexed:
+	case note.Kind.IsRequest() && note.Kind != feed.Drain, n.indexed < maxIndexed && len(n.backlog) == 0:
+		n.indexLocked(note)
+	default:
+		n.backlog, n.unsent[note.Key] = append(n.backlog, note.Key), note
+		chans.Signal(n.backlogged)
 	}
 	n.keeper.Add(note)
+}
+
+func (n *noter) indexLocked(note feed.Note) {
+	n.indexed++
+	n.t.queueLocked(index.PutNote(note))
+}
+
+// sendBacklog gives the index a step of the backlog whenever it has taken the last, until the term ends.
+func (n *noter) sendBacklog() {
+	for chans.Await(n.t.ctx, n.backlogged) == nil {
+		n.t.do(func(time.Duration) { n.stepLocked() })
+		_ = n.t.Sync(n.t.ctx) // It fails only with the term.
+	}
+}
+
+func (n *noter) stepLocked() {
+	step := n.backlog[:min(backlogStep, len(n.backlog))]
+	for _, key := range step {
+		if note, ok := n.unsent[key]; ok {
+			delete(n.unsent, key)
+			n.indexLocked(note)
+		}
+	}
+	if n.backlog = n.backlog[len(step):]; len(n.backlog) > 0 {
+		chans.Signal(n.backlogged)
+	}
 }
 
 func eventOf(v placement.View, kind feed.Kind) feed.Event {
@@ -96,7 +132,7 @@ func (tx Tx) Note(id string, kind feed.Kind, by string) { tx.NoteEnd(id, kind, b
 // NoteEnd is Note for a request that kills an instance, with its last [Term.Meter].
 func (tx Tx) NoteEnd(id string, kind feed.Kind, by string, last *heads.Meter) {
 	if v, ok := tx.Actor(id); ok && v.State != placement.StateRemoving {
-		note := feed.Note{Event: eventOf(v, kind), Indexed: kind != feed.Drain || tx.t.notes.indexed < maxIndexed, Meter: last}
+		note := feed.Note{Event: eventOf(v, kind), Indexed: true, Meter: last}
 		if note.By = by; v.Phase == placement.Creating {
 			tx.t.notes.seen[id] = notedState{state: feed.Pending}
 		}
@@ -129,7 +165,7 @@ func (n *noter) observeLocked(v placement.View) {
 	default:
 		n.payLocked(v)
 		n.seen[v.ID] = notedState{state: state, epoch: epoch}
-		note := feed.Note{Event: eventOf(v, state), Found: !known, Indexed: known && n.indexed < maxIndexed}
+		note := feed.Note{Event: eventOf(v, state), Found: !known, Indexed: known}
 		if note.Epoch = epoch; state == feed.Suspended && v.Phase != placement.Suspended {
 			note.Cause = "halt"
 		} else if state == feed.Suspended && asleep(v) && !v.Paused {
@@ -178,9 +214,13 @@ func (n *noter) Sync(ctx context.Context) error { return n.t.Sync(ctx) }
 // Release implements [feed.Source].
 func (n *noter) Release(keys []string) {
 	n.t.do(func(time.Duration) {
-		n.indexed -= len(keys)
 		for _, key := range keys {
-			n.t.queueLocked(index.DeleteNote(key))
+			if _, ok := n.unsent[key]; ok {
+				delete(n.unsent, key)
+			} else {
+				n.indexed--
+				n.t.queueLocked(index.DeleteNote(key))
+			}
 		}
 	})
 }

@@ -143,6 +143,7 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go dispatcher{t}.tellFollowers()
 	go reaper{t}.run()
 	go t.notes.compareAll()
+	go t.notes.sendBacklog()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
 	go t.Keys.maintain()
