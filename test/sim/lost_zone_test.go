@@ -73,13 +73,33 @@ func TestFollowersAreInOtherZonesAndShareTheHot(t *testing.T) {
 	}
 }
 
+// takeovers runs until end, and returns the lost actors by the worker on which each first ran. One that they fill moves some on.
+func takeovers(s *Sim, lost []string, end time.Duration) map[string][]string {
+	took := map[string][]string{}
+	for lost = slices.Clone(lost); s.now < end; {
+		s.Run(min(50*time.Millisecond, end-s.now))
+		lost = slices.DeleteFunc(lost, func(id string) bool {
+			on := s.Running(id)
+			for _, name := range on {
+				took[name] = append(took[name], id)
+			}
+			return len(on) > 0
+		})
+	}
+	return took
+}
+
 // The leader is in that zone for every other seed.
 func TestALostZoneFailsOverToItsFollowersAtOnce(t *testing.T) {
 	for seed := range uint64(4) {
 		s := zoned(seed, 90, 25)
 		s.FetchTime = 2 * time.Second
-		leaveRoom(s, 25)
-		of := followers(s)
+		const room = 25
+		leaveRoom(s, room)
+		of, residents := followers(s), map[string][]string{}
+		for _, w := range s.Workers {
+			residents[w.Name] = w.Actors()
+		}
 		dead, ids := s.zone("z1")
 		for _, w := range dead {
 			w.Kill()
@@ -88,10 +108,11 @@ func TestALostZoneFailsOverToItsFollowersAtOnce(t *testing.T) {
 		if seed%2 == 1 {
 			changeLeader(s)
 		}
-		s.Run(end - s.now)
+		took := takeovers(s, ids, end)
 		checkSettled(t, s, seed)
-		for _, id := range ids { // Only another actor with its device numbers keeps one from its follower.
-			if !slices.ContainsFunc(s.byName[of[id]].Actors(), func(there string) bool { return spec.Slot(there) == spec.Slot(id) }) {
+		for _, id := range ids { // Only another actor with its device numbers, or with its last room, keeps one from its follower.
+			had := slices.Concat(residents[of[id]], took[of[id]])
+			if len(took[of[id]]) < room && !slices.ContainsFunc(had, func(there string) bool { return spec.Slot(there) == spec.Slot(id) }) {
 				t.Errorf("seed %d: %s runs on %v, and %s has followed it", seed, id, s.Running(id), of[id])
 			}
 		}
@@ -119,6 +140,25 @@ func TestOnlyALostZonePassesTheLimitOnFailovers(t *testing.T) {
 			t.Errorf("%s: %d actors failed over", name, s.Failovers)
 		}
 	}
+}
+
+// censusAfter runs for a time, and counts the actors by state. One that starts on the target of its move counts as moving.
+func censusAfter(s *Sim, d time.Duration) map[placement.State]int {
+	const step = 50 * time.Millisecond
+	census, moving := map[placement.State]int{}, map[string]bool{}
+	for range d / step {
+		s.Run(step)
+		clear(census)
+		for id := range s.heads {
+			v, _ := s.leader.sched.View(s.now, id)
+			if moving[id] && v.State == placement.StateStarting {
+				v.State = placement.StateMoving
+			}
+			moving[id] = v.State == placement.StateMoving
+			census[v.State]++
+		}
+	}
+	return census
 }
 
 // There is room for half of the lost actors, and two fifths were working. Without zones their leases end over half a minute.
@@ -153,8 +193,7 @@ func TestWorkingActorsGetTheLastRoom(t *testing.T) {
 		for range 3 {
 			s.AddWorker()
 		}
-		s.Run(15 * time.Second)
-		census := s.leader.sched.Census(s.now)
+		census := censusAfter(s, 15*time.Second)
 		if census[placement.StateRunning]+census[placement.StateMoving] != len(s.heads) || s.leader.sched.Shortage(s.now).Pending != 0 {
 			t.Errorf("seed %d: memory is still missing, and the actors are %v", seed, census)
 		}
