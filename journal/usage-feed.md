@@ -19,7 +19,7 @@ Writing a segment before the swap would have let a replaced leader put other rec
 The index is the outbox: a note goes there with the wish, and is deleted once the tip has it. The tip names the notes of its last swap.
 A writer reads the tip, *then* syncs the index, then swaps. The sync proves that it led after the read, and that the last swap's notes are gone from the index before the tip forgets them.
 
-A zone's failover would add 50,000 writes, about 400 transactions, to the queue that grants leases. So the index takes notes of states only while it holds under 1,000. A new leader compares each actor's state with its last record, which also covers a lost index and a leader of the release before.
+A zone's failover would add 50,000 writes, about 400 transactions, to the queue that grants leases. So beyond 1,000, notes of states and drains reach the index [a transaction at a time](bugs/what-the-feed-lost.md). A new leader compares each actor's state with its last record, which also covers a lost index and a leader of the release before.
 The price: if the leader dies during such a backlog, states that have passed again are left out. Totals are not.
 
 That comparison needs each actor's last record. There is no snapshot for it: every actor has a record each hour, so the tip only says how far back to read.
@@ -47,7 +47,7 @@ By arithmetic, 150,000 running actors cost 167 reads of heads and as many calls 
 
 ## Open
 
-A tip that is damaged in the store stops its tenant's feed until it is deleted. What a tenant's actors *hold* in the store is in the quotas, and not in the records.
+[Two losses](bugs/what-the-feed-lost.md) remain. What a tenant's actors *hold* in the store is in the quotas, and not in the records.
 
 ## Attempt to break it, by a model that had not written it
 
