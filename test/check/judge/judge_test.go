@@ -35,6 +35,8 @@ func TestVerdicts(t *testing.T) {
 			s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1})
 			s.restore("w1")
 		}},
+		{"the same if the next instance never answers", kept, func(s *script) { s.restUnheard(true) }},
+		{"that with no head to show the rest", OneCommitter, func(s *script) { s.restUnheard(false) }},
 		{"the same while a rollback has it stopped", kept, func(s *script) { s.restInRollback(func() {}) }},
 		{"the same while it still answers", OneCommitter, func(s *script) { s.restInRollback(func() { s.work(ms) }) }},
 		{"the same after the rollback", OneCommitter, func(s *script) {

@@ -216,6 +216,19 @@ func (s *script) restInRollback(meanwhile func()) {
 	s.restore("w1")
 }
 
+// restUnheard acknowledges generation 1 after a suspension. The next instance commits and is moved before it has answered.
+func (s *script) restUnheard(shown bool) {
+	s.hand("suspend")
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1, Generation: 1, Suspended: shown})
+	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1, Epoch: 1})
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 2, Generation: 1, Node: "w1"})
+	s.in.Epoch++
+	s.checkpoint()
+	s.saved.Parent = 1
+	s.hand("move")
+	s.restore("w2")
+}
+
 // renumber commits the generation that is so many before the newest again, much higher, in a later epoch and during a fault.
 func (s *script) renumber(kind string, back int) {
 	s.checkpoint()
