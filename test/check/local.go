@@ -39,7 +39,7 @@ func localCommand(o *options) *cobra.Command {
 				return err
 			}
 			load := o.load(cmd, node)
-			load.Errands = errands && node == ""
+			load.Errands, load.Mixed = errands && node == "", plan.From != ""
 			h, err := runLocal(cmd.Context(), binary, o.dir, load, plan)
 			return errors.Join(err, o.finish(h, ""))
 		},

@@ -127,6 +127,7 @@ var stories = []story{
 	{"hot-follower-drains", onAll, 0, hotFollowerDrains},
 	{"hot-both-fail", onAll, 0, hotBothFail},
 	{"hot-store-fails", onAll, 0, hotStoreFails},
+	{"key-change", onAll, 0, keyChange},
 	{"upgrade", onAll, 0, upgrade(false)},
 	{"upgrade-reversed", onAll, 0, upgrade(true)},
 	{"errands", onAll, 0, func(s *scene) { s.r.RunErrands(s.ctx) }},

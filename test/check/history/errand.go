@@ -43,6 +43,18 @@ const (
 	ForgedHeaders ErrandKind = "forged-headers"
 	// TemplatesPast asks for what a template held before it was shared.
 	TemplatesPast ErrandKind = "templates-past"
+	// Restarts restarts a program on its files.
+	Restarts ErrandKind = "restarts"
+	// RepeatedRestart repeats a restart that has been answered.
+	RepeatedRestart ErrandKind = "repeated-restart"
+	// Resizes changes the limit on memory, and moves the actor.
+	Resizes ErrandKind = "resizes"
+	// Exports exports an actor, removes it and imports it.
+	Exports ErrandKind = "exports"
+	// Audited looks in the feed for each request that it has made.
+	Audited ErrandKind = "audited"
+	// RereadsFeed compares the whole feed with its last reading. It has no actor.
+	RereadsFeed ErrandKind = "rereads-feed"
 	// LineOfForks replaces an actor by its fork. One line lasts for the whole run, while its ancestors' storage is collected.
 	LineOfForks ErrandKind = "line-of-forks"
 	// Crowds sets a greedy neighbour up.

@@ -13,7 +13,12 @@ var atStake = map[history.ErrandKind]Promise{
 	history.ForksForTasks: Restorable, history.WatchesRemoved: Restorable, history.StaysEmpty: Lossless,
 	history.RepeatedNap: Once, history.RevokedStreams: Private, history.Quotas: Private, history.Crowds: Isolated, history.Bystander: Isolated,
 	history.ForgedHeaders: Private, history.TemplatesPast: Private, history.LineOfForks: Branches,
+	history.Restarts: Lossless, history.RepeatedRestart: Once, history.Resizes: Durable, history.Exports: Branches,
+	history.Audited: Once, history.RereadsFeed: Durable,
 }
+
+// remembered lists the errands that rest on what only the controllers' disks hold.
+var remembered = []history.ErrandKind{history.RepeatedUpdate, history.RepeatedNap, history.RepeatedRestart, history.Audited}
 
 // errandsGoRight requires of each errand the right outcome, or an open failure or a delay with a cause.
 // A greedy neighbour is none for the errands that are about it.
@@ -25,7 +30,7 @@ func (t *trial) errandsGoRight() {
 		if atStake[e.Kind] == Isolated {
 			s.trial = &lonely
 		}
-		forgotten := (e.Kind == history.RepeatedUpdate || e.Kind == history.RepeatedNap) && t.forgetful(e.Span)
+		forgotten := slices.Contains(remembered, e.Kind) && t.forgetful(e.Span)
 		if s.require(e.Wrong == "" || forgotten, atStake[e.Kind], e.End, "%s", e.Wrong) && e.Err != "" {
 			s.require(s.mayFail(e.Span), atStake[e.Kind], e.End, "with no fault near, %s", e.Err)
 		}

@@ -48,6 +48,15 @@ var tasks = []task{
 until [ -s followed ]; do sleep 0.1; done; sleep 0.5; rm -r logs; echo yes >ready; wait`, (*errand).watchesRemoved},
 }
 
+// newTasks use what the previous release lacks.
+var newTasks = []task{
+	{history.Restarts, notesStarts, (*errand).restarts},
+	{history.RepeatedRestart, notesStarts, (*errand).repeatedRestart},
+	{history.Resizes, rests, (*errand).resizes},
+	{history.Exports, counts, (*errand).exports},
+	{history.Audited, rests, (*errand).audited},
+}
+
 // An errand is one under way.
 type errand struct {
 	history.Errand
@@ -60,9 +69,9 @@ type errand struct {
 
 // RunErrands runs one errand of each kind, in a random order.
 func (r *Recorder) RunErrands(ctx context.Context) {
-	for _, i := range mathrand.Perm(len(tasks)) {
+	for _, i := range mathrand.Perm(len(r.tasks)) {
 		if ctx.Err() == nil {
-			r.runErrand(ctx, tasks[i], "")
+			r.runErrand(ctx, r.tasks[i], "")
 		}
 	}
 }
@@ -150,6 +159,16 @@ func (e *errand) shell(name, script string) {
 		result, err := e.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: name, Durable: true, Args: []string{"sh", "-ec", script}}, nil)
 		if err == nil && result.ExitCode != 0 {
 			e.wrong("%q ended with %d: %.200q", script, result.ExitCode, result.Stderr)
+		}
+		return err
+	})
+}
+
+func (e *errand) fsck(name string) {
+	e.must("fsck", func(ctx context.Context) error {
+		report, err := e.r.api.Check(ctx, name)
+		if len(report.GetProblems()) > 0 {
+			e.wrong("fsck found %q", report.GetProblems())
 		}
 		return err
 	})

@@ -46,13 +46,7 @@ func (e *errand) succeed(parent string, n int) bool {
 		return false
 	}
 	_ = e.r.Discard(e.ctx, parent) // The history says if it is stuck.
-	e.must("fsck", func(ctx context.Context) error {
-		report, err := e.r.api.Check(ctx, e.name)
-		if len(report.GetProblems()) > 0 {
-			e.wrong("fsck found %q", report.GetProblems())
-		}
-		return err
-	})
+	e.fsck(e.name)
 	e.shell(e.name, fmt.Sprintf(inherits, n))
 	return true
 }

@@ -51,6 +51,8 @@ type Load struct {
 	Seed uint64
 	// Errands runs one errand after another meanwhile. They need a gateway without TLS.
 	Errands bool
+	// Mixed says that nodes of the previous release take part.
+	Mixed bool
 }
 
 // A Source is where faults come from. It returns once it has ended them all.
@@ -67,6 +69,7 @@ type Recorder struct {
 	prefix  string
 	image   string // the id of the witness's image, if an actor has it
 	actors  []*actor
+	tasks   []task
 	// pace stretches the clients' rests, so that many actors do not swamp the checker.
 	pace time.Duration
 
@@ -86,6 +89,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 		admin: target.API, api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
 		prefix: "check-" + strings.ToLower(rand.Text()[:5]), pace: time.Duration(max(1, load.Actors/16)),
 		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}},
+	}
+	if r.tasks = tasks; !load.Mixed {
+		r.tasks = slices.Concat(tasks, newTasks)
 	}
 	defer r.web.CloseIdleConnections()
 	registers, err := r.openStore(target.Store)
@@ -131,6 +137,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	if load.Errands {
 		running.Go(func() { r.repeat(clients, time.Second, r.RunErrands) })
 		running.Go(func() { r.forkInLine(clients) })
+		if !load.Mixed {
+			running.Go(func() { r.rereadFeed(clients) })
+		}
 	}
 	if target.Outside != nil {
 		running.Go(func() { r.listen(clients, target.Outside) })
