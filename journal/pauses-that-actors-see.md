@@ -24,4 +24,4 @@ One part of the pause did grow with the load, and [is now mostly gone](pause-of-
 That did not help the checker: at c4ee46c0 and a load of 165, the same command gave 295 ms at p99, and workers reported 68.
 
 That run also flagged promise 3 once, for a checkpoint that returned a generation from before its call. The history shows the actor suspended at that generation, for which that is the right answer.
-It had yet to give its first answer, so the judge knew of no instance that began from there. The judge was not changed.
+It had yet to give its first answer, so the judge knew of no instance that began from there. The judge now takes the heads for proof: a claim of that generation, or the same suspension before and after the call began. That history was not kept, so `TestVerdicts` has scripted ones.

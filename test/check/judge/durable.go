@@ -55,7 +55,7 @@ func (s *subject) labelsStay() {
 
 // rested reports whether the actor was suspended in the acknowledged generation, which
 // then is its present state: it was told to stop or may sleep, and its next instance began from
-// there, or its head says so and a claim of that generation or the end of the run came next.
+// there, or its head says so and a claim of that generation or the end of the run came next, or its head says so before and after the call began.
 // A rollback stops the actor too, but then
 // the old instance must have been silent since before the call, and the rollback must have been under way.
 func (s *subject) rested(ack history.Ack) bool {
@@ -63,8 +63,12 @@ func (s *subject) rested(ack history.Ack) bool {
 	asleep := history.Span{Start: before.Start, End: ack.End}
 	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
 	seen := slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	prior, _ := lastBefore(s.Heads, ack.Start)
 	claimed := slices.ContainsFunc(s.Heads, func(h history.Head) bool {
 		return h.Start >= ack.End && h.Epoch > max(before.Epoch, ack.Epoch) && h.Generation == ack.Generation
+	})
+	throughout := prior.Suspended && prior.Generation == ack.Generation && slices.ContainsFunc(s.Heads, func(h history.Head) bool {
+		return h.Start >= ack.Start && h.Suspended && h.Epoch == prior.Epoch && h.Generation == ack.Generation
 	})
 	last := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch })
 	calls := s.handovers("", asleep)
@@ -73,7 +77,7 @@ func (s *subject) rested(ack history.Ack) bool {
 	undone := silent && slices.ContainsFunc(calls, func(h history.Handover) bool {
 		return h.Verb == rollback && h.Start < ack.End && (h.Err != "" || ack.Start < h.End)
 	})
-	return (told || s.Kind == history.Sleeper) && (next || seen && (claimed || last || undone))
+	return (told || s.Kind == history.Sleeper) && (next || throughout || seen && (claimed || last || undone))
 }
 
 // committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.

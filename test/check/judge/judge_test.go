@@ -37,6 +37,11 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"the same if the next instance never answers", kept, func(s *script) { s.restUnheard(true) }},
 		{"that with no head to show the rest", OneCommitter, func(s *script) { s.restUnheard(false) }},
+		{"the same if no head shows that instance either", kept, func(s *script) { s.restThroughout(func() {}) }},
+		{"nor had the last answered", kept, func(s *script) { s.restThroughout(func() { s.a.Replies, s.a.Beats = nil, nil; clear(s.a.Instances) }) }},
+		{"nor had the suspension reached the head", OneCommitter, func(s *script) { s.restThroughout(func() { last(s.a.Heads).Suspended = false }) }},
+		{"nor had anyone asked for it", OneCommitter, func(s *script) { s.restThroughout(func() { s.Handovers = nil }) }},
+		{"the same though the head has gone on", OneCommitter, func(s *script) { s.restThroughout(func() { s.generation++ }) }},
 		{"the same while a rollback has it stopped", kept, func(s *script) { s.restInRollback(func() {}) }},
 		{"the same while it still answers", OneCommitter, func(s *script) { s.restInRollback(func() { s.work(ms) }) }},
 		{"the same after the rollback", OneCommitter, func(s *script) {

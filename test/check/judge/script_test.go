@@ -229,6 +229,23 @@ func (s *script) restUnheard(shown bool) {
 	s.restore("w2")
 }
 
+// restThroughout suspends the actor, calls meanwhile, and has a checkpoint return the generation of the suspension.
+// The next instance is moved before it has answered.
+func (s *script) restThroughout(meanwhile func()) {
+	resting := s.generation
+	s.hand("suspend")
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch, Generation: resting, Suspended: true})
+	meanwhile()
+	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: resting})
+	again := *last(s.a.Heads)
+	again.Span, again.Generation = s.span(ms), s.generation
+	s.a.Heads = append(s.a.Heads, again)
+	s.in.Epoch++
+	s.hand("move")
+	s.checkpoint()
+	s.restore("w2")
+}
+
 // renumber commits the generation that is so many before the newest again, much higher, in a later epoch and during a fault.
 func (s *script) renumber(kind string, back int) {
 	s.checkpoint()
