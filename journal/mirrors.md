@@ -108,3 +108,19 @@ The workers used 1.48, 1.65 and 1.29 cores before, and 1.48, 1.51 and 1.28 after
 
 - **The upload before the claim** would gain 0.9 s. Sweeps would have to spare the packs of every false alarm until the epoch ends, and the store needs a new right.
 - **A thaw before the commit** would hide the whole upload. But the actor would run from a generation that may never exist.
+
+## Attempt to break it, by a model that had not written it
+
+A Python program rewrote, patched, truncated, punched and removed files, and kept a CRC of each block in memory. After each fault it compared every block past its page cache, and its own memory.
+
+| Actor | Faults | Rebuilds on a mirror | Wrong bytes |
+|---|---|---|---|
+| Hot, with 160 MiB of memory and under 100 of files | Twice each: a death after a rollback, a `restart`, a pause of the owner for about a second, or the follower's restart or drain; a rollback during a failover or a suspension; a death with the follower stopped as an update began, or with its packs cut short; the successor's restart; a killed block server; a move. Once the follower's disk was filled: the mirror went, and was back 61 s after the room | 19 of 34 | None |
+| Not hot, with 1.1 GiB of files | Seven deaths, with rollbacks and restarts of the successor | 7 of 11 | None |
+
+Staleness is judged by where a block is stored, which includes its frame's checksum, so a generation's number that is used again cannot confuse it. `TestDiskMatchesModel` now begins with a mirror that may be damaged.
+
+**One fault.** Blocks that were discarded after the mirror's last update, or before their first read, kept their room for as long as the instance ran: 16 MiB for 68 KiB in the test.
+The sweep now frees them. See `TestAVolumeGivesBackTheRoomOfMirroredBlocksThatItDoesNotUse`.
+
+Only read: a mirror on an image, and which pages a restore leaves unprotected.
