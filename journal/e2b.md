@@ -38,6 +38,7 @@ Commands use `StartCommand`. With `RunCommand`, a server whose client has discon
 - The timeout first counted from the creation. A start that took 4 s under load outlasted one of 3 s, and the creation hung on its own suspended sandbox. It now begins once the sandbox is ready.
 - The first pause at a timeout crashed each leader in turn, on a map that had not been made. E2B's tests found it before any of ours existed.
 - Release 2.68 takes any key. The Python package 2.34 refuses all but `e2b_` and hex digits, so the key is printed in that form.
+- `token create` rewrote its file of authorities in place, so a client with an earlier token could read it empty. Our test failed on that in 2 of 10 runs. The file is now renamed into place.
 
 ## Results
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -99,7 +100,7 @@ func clusterEnv() (map[string]string, error) {
 	if own != "" {
 		id, err := pki.Parse([]byte(f.Identity))
 		if ca = own + "." + config.CAFile; err == nil {
-			err = os.WriteFile(ca, id.AuthorityPEM(), 0o644)
+			err = writeAuthorities(ca, id.AuthorityPEM())
 		}
 		if err != nil {
 			return nil, err
@@ -107,6 +108,16 @@ func clusterEnv() (map[string]string, error) {
 	}
 	ca, err = filepath.Abs(ca)
 	return map[string]string{"STET_API_URL": "https://" + strings.Join(f.Controllers, ",https://"), "STET_CA": ca}, err
+}
+
+// writeAuthorities replaces a file at once, since the holders of earlier tokens may be reading it.
+func writeAuthorities(path string, pem []byte) error {
+	next := path + "." + rand.Text()
+	defer os.Remove(next)
+	if err := os.WriteFile(next, pem, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(next, path)
 }
 
 func (a *app) listTokens() *cobra.Command {

@@ -34,7 +34,7 @@ func addE2BEnv(ctx context.Context, c *client.Client, env map[string]string) err
 		return err
 	}
 	// Python trusts only what that one file holds.
-	return os.WriteFile(env["SSL_CERT_FILE"], append(own, publicAuthorities()...), 0o644)
+	return writeAuthorities(env["SSL_CERT_FILE"], append(own, publicAuthorities()...))
 }
 
 func publicAuthorities() []byte {
