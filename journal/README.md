@@ -92,6 +92,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The wave of rebuilds](wave-of-rebuilds.md)
 - [Loading a hot actor's volume](loading-volumes.md)
 - [A follower keeps a busy actor's files ready](mirrors.md)
+- [Three hot actors on one disk](three-hot-actors.md)
 - [Loading memory on demand](memory-on-demand.md)
 - [Warming the target of a move](warm-moves.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)

@@ -79,7 +79,7 @@ The backlogs were under a minute old. One of five minutes is about twice as larg
 
 In the second, two of the three had no cut on the follower at all, so they uploaded nothing, and two mirrors were still being made. So its first answers are too good.
 The death came half a minute after 15 GiB of files had been written, while the follower wrote 9 GB of packs and 16 of mirrors to the same disk.
-Our guess is that the kernel throttled the spools and the follower's copies behind those dirty pages, which would also explain the 7.7 s above. A large fill now writes back as it goes. **That has not been measured.**
+Our guess is that the kernel throttled the spools and the follower's copies behind those dirty pages, which would also explain the 7.7 s above. A large fill now writes back as it goes. [Later runs](three-hot-actors.md) found the dirty pages, also without mirrors.
 A full disk would look the same. And cuts of gigabytes, as after a fill, stretch the next period for all three, so that they keep to 400 MB/s.
 Three agents of an eighth of the memory and 320 MiB of files, on a disk, stayed under 3.3 s old.
 

@@ -74,6 +74,7 @@ func (s *Cache) Add(key string, pack []byte) error {
 	s.received.note(key, false)
 	err := s.packs.writeCache(key, pack, 0)
 	s.received.note(key, err == nil)
+	writeBackLater(cachePath(s.packs.cache, key))
 	return err
 }
 

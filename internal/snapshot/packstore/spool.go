@@ -53,6 +53,7 @@ func (s *Spool) put(key string, pack []byte) error {
 	if err := writePack(s.dir, key, pack, 0); err != nil {
 		return fmt.Errorf("%w: %w", ErrSpool, err)
 	}
+	writeBackLater(cachePath(s.dir, key))
 	whole := format.Ref{Key: key, Length: uint64(len(pack)), Sum: xxh3.Hash(pack)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
