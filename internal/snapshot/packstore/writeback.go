@@ -1,6 +1,22 @@
 package packstore
 
-import "time"
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// writeBack returns once the disk has been sent a file that is meant to last. Gigabytes of
+// dirty pages would have the kernel throttle every volume and spool. See journal/three-hot-actors.md.
+func writeBack(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return os.NewSyscallError("write a pack back", unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+}
 
 // A provisional cut's pack that has lived for lasting is written back, with so many others at most.
 const lasting, lastingWidth = 12 * time.Second, 2
