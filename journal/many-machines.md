@@ -14,7 +14,7 @@ One machine of 32 cores shares a kernel, a disk and a page cache among all nodes
 | Does every acknowledged pack outlive a power cut of all store nodes? | A killed process keeps its unsynced writes. | The same |
 
 The machines were VMs on shared hosts, which at times withheld 20 to 60% of one's cores. Traffic went through tunnels that used those cores, at about 550 MB/s and 2 ms. A disk wrote 340 MB/s and had 24 GB free.
-Each figure is from one run, and builds differ by many changes, so none is one change's own gain. It took 360 core-hours in all.
+Each figure is from one run, and builds differ by many changes, so none is one change's own gain. It took 420 core-hours in all.
 
 ## A death
 
@@ -88,6 +88,9 @@ At 97aa57b2 a zone without the leader was cut off with no drain. Its 2,011 agent
 | Heads read back | None in 100 s | 150,945 were right. 255 reads failed, nearly all with 503, and were not repeated. |
 
 The second also had half as many store nodes again, so the gain is not the changes' alone. [The lost zone](lost-zone.md) has those.
+
+**A third run was worse,** at de07cc1a on other machines of the second's sizes. Its 142,929 actors took 330 s to create, where 151,200 had taken about 250. The zone's ran after 22, 40 and 54 s, and the drain had not returned after two minutes, though no worker was listed as draining.
+The 20,449 heads that were read back in time were right. The feed, which had changed in between, does not show in the new leader's profile. We did not find the cause.
 
 ## The store
 
