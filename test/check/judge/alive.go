@@ -57,7 +57,7 @@ func (s *subject) endsHaveCauses() {
 			s.require(false, Isolated, between.End, "epoch %d lost work on %s, where nothing failed but a neighbour was greedy", old.Epoch, old.Node)
 		case len(calls) > 0 && (!excused || !lost):
 			s.Handovers++
-			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
+			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && !s.detoured(old.Node, between) && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
 				s.require(!spent[c.Span], Once, between.End, "the move at %v also replaced epoch %d", c.Start, old.Epoch)
 				spent[c.Span] = true
 			}

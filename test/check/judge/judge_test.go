@@ -333,6 +333,8 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"it is then drained through others", kept, func(s *script) { s.detour(2*starvation, s.checkpoint) }},
 		{"that loses work", Unharmed, func(s *script) { s.detour(2*starvation, func() {}) }},
+		{"a move follows at once", kept, func(s *script) { s.moveTwice(2 * starvation) }},
+		{"the same too soon", Once, func(s *script) { s.moveTwice(starvation / 2) }},
 		{"that is too soon", Unharmed, func(s *script) { s.detour(starvation/2, s.checkpoint) }},
 		{"a restart once it has loaded", Unharmed, func(s *script) {
 			s.a.Kind = history.Large
@@ -418,6 +420,12 @@ func TestVerdicts(t *testing.T) {
 			s.stream(reset, func() { s.fail("kill", "e", ms) })
 		}},
 		{"another worker's death does", Connected, func(s *script) { s.stream(reset, func() { s.fail("kill", "w2", ms) }) }},
+		{"that of the first host, where it never answered", kept, func(s *script) {
+			s.beginOn("w2")
+			s.stream(reset, func() { s.fail("kill", "w2", ms) })
+			last(s.a.Streams).Start = 0
+		}},
+		{"the same for a later connection", Connected, func(s *script) { s.beginOn("w2"); s.stream(reset, func() { s.fail("kill", "w2", ms) }) }},
 		{"a death after a drain does", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie() }) }},
 		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("a: it") }) }},
 		{"it is cut, and looks complete", Connected, func(s *script) { s.stream(history.Stream{Err: "EOF", Orderly: true}, s.failover) }},

@@ -246,6 +246,29 @@ func (s *script) restThroughout(meanwhile func()) {
 	s.restore("w2")
 }
 
+// moveTwice has two instances end during one move, after their first worker has lacked the store for so long.
+func (s *script) moveTwice(starved time.Duration) {
+	s.during(history.Fault{Kind: history.Isolate, Node: "w1", Peers: []string{store}}, func() { s.work(starved) })
+	s.hand("move")
+	for _, node := range []string{"w2", "w3"} {
+		s.checkpoint()
+		last(s.Handovers).End = s.Ended
+		s.restore(node)
+	}
+}
+
+// beginOn makes the actor one that was moved from a node before its first answer.
+func (s *script) beginOn(node string) {
+	s.checkpoint()
+	for i := range s.a.Heads {
+		s.a.Heads[i].Node = node
+	}
+	delete(s.a.Instances, 1)
+	s.a.Replies, s.a.Beats = nil, nil
+	s.hand("move")
+	s.restore("w1")
+}
+
 // renumber commits the generation that is so many before the newest again, much higher, in a later epoch and during a fault.
 func (s *script) renumber(kind string, back int) {
 	s.checkpoint()

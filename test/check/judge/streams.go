@@ -87,7 +87,15 @@ func (s *subject) mayStall(c history.Stream) bool {
 }
 
 // hosts returns the workers that may have had the actor during the span. An epoch that never answered may have been on any.
+// For those before the first answer, only the heads count.
 func (s *subject) hosts(span history.Span) (nodes []string) {
+	if first := s.born(0); span.Start < first.End {
+		for _, h := range s.Heads {
+			if h.Epoch < first.Epoch && h.Node != "" && !slices.Contains(nodes, h.Node) {
+				nodes = append(nodes, h.Node)
+			}
+		}
+	}
 	for i := 1; i <= len(s.lives); i++ {
 		l, until := s.lives[i-1], s.h.Ended
 		if i < len(s.lives) {
