@@ -30,6 +30,7 @@ Fourteen of the reference worker's agents, in C, Node and Python, were cut off o
 | 0dc11b9b; all but one had mirrors | 15.2 | 4.0, 6.5, 4.7 | 6.6 (8.7) | 9.0 |
 | The same; the typical one with 5 GiB had none | 10.9 | 4.2, 5.9, 0.7 | 5.1 (25) | 5.1 |
 | The same again | 9.8 | 3.7, 6.2, 0 | 11.5 (22) | 10.5 |
+| ea241018; all busy ones had mirrors | 14.7 | 2.0, 5.6, 7.0 | 5.7 (13.7) | 10.3 |
 
 Each run started new agents, and killed their worker about 70 s after they had filled their state. Before a build's second and third run we emptied the followers' directories.
 

@@ -80,6 +80,8 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 // rebuild restores each kind of state. Until the last step every process has all of
 // init's capabilities.
 func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader) (err error) {
+	// A child that has inherited descriptors of the actor's files keeps those and their mounts busy until it executes.
+	defer func() { fds.HoldForks()() }()
 	sb := t.config.Sandbox
 	release, err := sb.Cgroup().Headroom(rebuildRoom(s))
 	if err != nil {

@@ -129,3 +129,8 @@ Such a move now stays, with a `devices` event. `TestAMoveThatLosesADeviceNumberS
 `TestARestartedWorkerSavesAnImagesActorAgain` failed once, as a whole suite began at a load of 180: the new worker found its actor taken over. The lines that would say why were cut from the log.
 252 more such restarts passed at that load. From the kill to the new lease takes 0.25 s, as it did at 97aa57b2, and a worker that then took 3 s to find its actors kept them.
 So we infer that its start outlasted the second that was left of its lease, after which a failover is right. The test now has a lease of 5 s, with the same assertions. About twenty others kill a worker under the default lease.
+
+## A mount that was busy after a restore
+
+Both cases of `TestMounts/pinned` once got `EBUSY` from `umount`, in the same second. A restore waited for the worker's forks after it had closed its copies of descriptors, but closed its handles of files and mounts later still.
+A fork in between kept those until it executed. With a fork put there on purpose, and frozen for 0.7 s, 7 of 8 runs failed so. The wait now comes last, and 8 of 8 passed. No committed test forces that fork.

@@ -113,7 +113,7 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 	)
 }
 
-// Close lets go of everything. Call it before the actor runs.
+// Close lets go of everything. Call it, and then [HoldForks], before the actor runs.
 func (r *Restorer) Close() error {
 	for _, fds := range [][]int{r.copies, r.masters, r.slaves} {
 		closeAll(fds)
@@ -122,7 +122,6 @@ func (r *Restorer) Close() error {
 		r.bound.Close()
 	}
 	r.copies, r.masters, r.slaves = nil, nil, nil
-	HoldForks()() // wait for any child that has inherited them to execute
 	return nil
 }
 
