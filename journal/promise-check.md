@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The check of the fixes to 235eed42](#the-check-of-the-fixes-to-235eed42) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The check at 36f52456](#the-check-at-36f52456) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -794,3 +794,48 @@ Runs were interrupted for want of time, and those have no final check of logs an
 The kind `durable-streams` is new: no fault of a worker excuses a reset or a lost reply. A notice is now judged as a handover, and its host is then wiped. `zone-lost` kills the workers and stores of one zone. None has a planted bug.
 
 Of the older directed cases, 84 passed and two failed: the slow worker's, and the removal of a fork loop, which took over 10 s. That one must run alone, did not, and was not repeated. Four had no verdict; 86 scripts and those in Go were not run.
+
+## The check at 36f52456
+
+A model that had written none of the product ran these on four to eight cores of a busy machine. One or two other clusters shared those cores, in all runs but the last.
+No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte or a stuck actor. **Six of eight failed:** five on limits of time, and one by two errors of the judge.
+
+| Commit | Seed | Stories | Actors | Faults | Pause, p99 (as workers report it) | Longest failover | Verdict |
+|---|---|---|---|---|---|---|---|
+| 36f52456 | 18008 | The seven `hot-` stories, on 12 stores | 4 | 20 | **111 ms** (41) | 3 s | **Failed:** pauses. Of 83, that is the longest |
+| 36f52456 | 18007 | At random | 13 | 102 | 81 ms (60) | 6 s | Passed, with cases for all 24 of the judge's promises |
+| 9654939e | 18006 | At random, `--direct` | 9 | 111 | 48 ms (35) | 38 s | **Failed:** two false alarms |
+| 9654939e | 18005 | `upgrade` from 235eed42, `key-change` twice, `death-in-commit`, `controllers-lost`, `power-cut` | 8 | 35 | 86 ms (59) | 17 s | Passed |
+| be716762 | 18004 | At random | 10 | 108 | **310 ms** (66) | 17 s | **Failed:** pauses |
+| be716762 | 18003 | 12 stores in zones: notices, lost zones, `store-zone-and-disk`, `without-store`, `slow-successor`, and faults of stores | 9 | 70 | **317 ms** (54) | 19 s | **Failed:** pauses, and two moves stalled four connections for 10 s |
+| be716762 | 18002 | The `hot-` stories, twice | 3 | 24 | **106 ms** (31) | 4 s | **Failed:** pauses |
+| be716762 | 18001 | At random | 22 | 15 of 150 | **421 ms** (55) | 19 s | **Failed:** pauses. Interrupted, as four cores were too few |
+
+- **B6 is not shown on a saturated host, nor in the hot stories.** In seeds 18003 and 18004 the cores were at most 2% idle when sampled. Waiting for a processor is the likely cause in the hot stories too, but none ran on a quiet machine.
+- **C6, in seed 18003.** A sandbox took 3 to 5 s to start, and not 0.3. On one machine a move makes two in turn, a rehearsal and the instance. That is the known `ASlowTargetStallsAMovesConnections`.
+- Every other promise for which [the list](../test/check/promises.md) names a rule or an errand held. Those with only tests, `directed.sh` or `earlier.sh` were not checked here, and neither was S14.
+
+### Added to the checker
+
+Errands now restart an actor, repeat a restart, change its memory limit, replace it by an import of its export, and look for each of its requests in the feed. One client reads the whole feed every 5 s: no record may change or be missing, and no total fall.
+`key-change` makes a new key for the cluster, and then kills the leader and a worker. All held. None has a planted bug, and runs with `--from` leave the errands among them out.
+
+The judge had three false alarms. Each fix accepts more, so each has a unit case on either side.
+
+| Alarm | What had happened | Now |
+|---|---|---|
+| One move replaced two instances (seed 18006) | A worker had lacked the store for 20 s, and was drained a second before the call | That drain can explain one of the two ends, and still no loss |
+| A connection was reset for no cause (the same) | The worker that forwarded it died. The actor had left it before its first answer, so the judge did not know of that host | The heads name the hosts before the first answer |
+| A checkpoint returned an old generation (a run at c4ee46c0) | The actor was suspended in it, and the next instance never answered | A head that shows the next claim of that generation counts too |
+
+The record of seed 18006 passes the mended judge. It was not run again.
+
+### Other runs
+
+- `TestUpgradeLosesNothing` in both orders, and nine more tests of upgrades and mixed releases, passed at 9654939e with 235eed42 as `-old`.
+- Of the 186 older directed scripts, 132 passed and none gave a wrong result. The removal of a fork loop passed, with no other cluster of this check beside it.
+  Two of the 132 ran twice, as their builds first timed out or met a rebase. One more, for `fsck`, passed once it looked for a blob's bytes where stores now keep them.
+  One needs AMX, and the 14 minutes of a returning zone were cut short. The other 51, and those in Go, were not run.
+- `TestARestartedWorkerSavesAnImagesActorAgain` with [its longer lease](bugs/tests-that-failed-by-chance.md) was read. Its assertions are the same, and the manual gives a crashed worker only the rest of its lease. The cause of its one failure remains an inference.
+
+Not reached: a storm, which needs over 500 actors; a recovery of the store; 1,000 faults on one commit. The hot stories do not require that a mirror is used, and the logs show one in only three rebuilds.
