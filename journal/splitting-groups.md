@@ -99,3 +99,6 @@ Old copies of disks that a peer has seen further on are still set aside, as with
 
 `TestGroupsSplitThroughFaults` once kept a blob of a run that was still going, in a new group. By reading: a child inherits its parent's fences as they were at the split, but a node told only the parent that its blobs had settled.
 So a copy that came back in the child after its deletion waited the hour. Each node now tells every new group once.
+
+That was not all: it failed so again, about once in 100 runs, now in a parent. A trace showed that no command had told that group of the blob. The news goes with the node's next command, and when that was the split itself, the catalog never saw it.
+Splits, releases and closings now leave it for the next. We had suspected a plan's minute, a stuck audit and replicas that differed.

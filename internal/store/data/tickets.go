@@ -45,7 +45,9 @@ func (t *tickets) begin(group int, c *catalog.Command) (news bool) {
 	defer t.mu.Unlock()
 	t.last.N++
 	t.commands[group] = append(t.commands[group], t.last.N)
-	news, t.untold[group] = t.untold[group], false
+	if c.Op != catalog.Close && c.Op != catalog.Split && c.Op != catalog.Release { // Those never reach the catalog's sessions.
+		news, t.untold[group] = t.untold[group], false
+	}
 	c.Ticket, c.Oldest, c.Settled = t.last, t.commands[group][0], t.last.N
 	if blobs := t.blobs[group]; len(blobs) > 0 {
 		c.Settled = blobs[0] - 1
