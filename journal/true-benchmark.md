@@ -44,3 +44,34 @@ A quiet machine with 32 cores, with the workers on its disk and the three store 
 - One agent of 13 is hot, twice the fleet's share, on a sixth of the budget. That overstates the old version's ages and the new one's processor time.
 - The old version's ages are also cut short, since each death came within about two minutes of a move or a failover.
 - The hot agent's seconds are 2.0 to 3.3 of age, 3.3 to 3.8 until its first answer, and 3.9 to 5.8 until 90% of its rate. The last part is the next to attack.
+
+## With mirrors and replies
+
+The same command and kind of machine, after [mirrors](mirrors.md). The benchmark now also counts a reply that is asked for again, in both versions.
+
+| Runs 1, 2, 3; median (worst), in seconds | 235eed42 | 1cbe5c4f |
+|---|---|---|
+| **Lost over the mix, p99** | 146.5, 53.5 (one death), 141.8 | **8.0, 9.5, 13.9** |
+| The same, p50 | 3.0, 2.7, 3.5 | 3.9, 4.3, 4.2 |
+| Ticking | 2.0 (3.9), 2.2 (2.8), 1.9 (3.6) | 2.6 (8.0), 3.6 (7.3), 3.6 (7.4) |
+| Idle | 2.3 (3.0), 2.2 (2.7), 2.6 (4.0) | 2.7 (3.9), 3.7 (4.3), 2.4 (4.8) |
+| Typical | 10.3 (33.4), 28.2 (36.1), 17.7 (141.8) | 4.3 (5.4), 5.2 (6.3), 4.3 (13.9) |
+| Typical: a reply asked for again | 7.1 (30.3), 20.1 (23.0), 12.0 (27.6) | 0 |
+| Typical: climb | 1.1 (1.5), 2.5 (6.3), 2.0 (17.9) | 1.4 (1.9), 2.4 (3.6), 1.7 (9.3) |
+| Hot | 112.7 (146.5), 53.5, 84.7 (127.1) | 6.7 (7.5), 7.3 (9.5), 6.1 (7.2) |
+| Hot: age of the cut | 46.1 (122.1), 31.5, 63.4 (66.0) | 2.0 (3.3), 2.5 (2.9), 1.0 (3.4) |
+| Hot: first answer | 10.3 (14.5), 3.3, 3.4 (4.7) | 3.5 (4.1), 4.4 (4.5), 3.6 (4.4) |
+| Hot: climb | 8.8 (43.2), 18.4, 16.8 (55.4) | 0 (1.2), 0.4 (2.2), 0.2 (0.7) |
+| Hot: a reply asked for again | 1.1 (13.0), 0.3, 1.1 (1.1) | 0 |
+| Hot, had it died at its oldest cut | 146.5, 60.9, 127.1 | 8.4, 11.3, 8.7 |
+| Workers' cores | 1.48, 2.05, 1.36 | 3.55, 3.80, 3.52 |
+| Stores' cores | 0.64, 1.16, 0.65 | 0.51, 0.55, 0.53 |
+| Cores of all but the agents | 2.20, 3.24, 2.07 | 4.31, 4.31, 4.18 |
+| MB/s to the store | 13.2, 13.9, 10.2 | 13.6, 13.1, 13.3 |
+| MB/s to the follower | 0 | 127, 121, 131 |
+| Seconds that the cores waited for their host | 32, 122, 129 | 5, 1,563, 13 |
+
+- The p99 is the worst of 26 samples. In 1cbe5c4f's runs that was a ticking agent, the hot one, and a typical one. The last run's worst typical climb was 9.3 s; its cause is unknown, as no logs were kept.
+- **235eed42's second run failed at its second death,** so it has one: "go-typical-1 was restored from generation 128 in epoch 4, after 128 was acknowledged in epoch 3".
+  By the check's code, the history no longer listed that generation. Our guess is that it expired during a long climb. Every check of the other five runs passed.
+- The host was busy during 1cbe5c4f's second run: its cores waited for 13% of their time.
