@@ -134,3 +134,8 @@ So we infer that its start outlasted the second that was left of its lease, afte
 
 Both cases of `TestMounts/pinned` once got `EBUSY` from `umount`, in the same second. A restore waited for the worker's forks after it had closed its copies of descriptors, but closed its handles of files and mounts later still.
 A fork in between kept those until it executed. With a fork put there on purpose, and frozen for 0.7 s, 7 of 8 runs failed so. The wait now comes last, and 8 of 8 passed. No committed test forces that fork.
+
+## A change of key that was complete too soon
+
+`TestAnActorUnderADeletedKeyComesBackWithThatKey` once found its actor under the old key after a new leader had called the change complete. The last leader had known better, but only in memory.
+That is an open bug, with a known test. `Keys.step` should store the choice as incomplete before it goes over the heads. The usual test now resumes the actor first, so it no longer covers that.

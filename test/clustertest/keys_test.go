@@ -85,9 +85,10 @@ func TestAnActorMovesAfterARecoveryHasLostItsFirstKey(t *testing.T) {
 	must(c.Move(c.ctx, "a", "w2"))(t)
 }
 
-func TestAnActorUnderADeletedKeyComesBackWithThatKey(t *testing.T) {
-	t.Parallel()
-	c, old, key := newCluster(t, 1, 1), clusterKeys[0], keyring.NewKey(1)
+// lackingAKey returns a cluster whose leader has found the suspended actor a under a key that it lacks.
+func lackingAKey(t *testing.T) (c *cluster, old, key keyring.Key) {
+	t.Helper()
+	c, old, key = newCluster(t, 1, 1), clusterKeys[0], keyring.NewKey(1)
 	c.run("a", "")
 	takeBack := c.keep("heads/" + must(c.Suspend(c.ctx, "a"))(t).Id)
 	c.restartWith(old, key)
@@ -100,7 +101,14 @@ func TestAnActorUnderADeletedKeyComesBackWithThatKey(t *testing.T) {
 		status := must(c.DescribeKey(c.ctx, ""))(t)
 		return !status.Complete && strings.Contains(fmt.Sprint(status.Obstacles), old.ID())
 	})
+	return c, old, key
+}
+
+func TestAnActorUnderADeletedKeyComesBackWithThatKey(t *testing.T) {
+	t.Parallel()
+	c, old, key := lackingAKey(t)
 	c.restartWith(old, key)
+	id := must(c.Resume(c.ctx, "a"))(t).Id
 	c.awaitKey(key)
-	equal(t, c.storedHead(must(c.Resume(c.ctx, "a"))(t).Id).Keys.By, key.ID())
+	equal(t, c.storedHead(id).Keys.By, key.ID())
 }
