@@ -16,7 +16,8 @@ import (
 
 // Files are those of one actor. Relative paths start in its working directory.
 type Files struct {
-	// Durable makes a change return only once a checkpoint holds it.
+	// Durable makes a change return only once a checkpoint holds it, so that no failover undoes it. It is off because
+	// each change then waits for a checkpoint. Turn it on if you act on the answer. See journal/sdks.md.
 	Durable bool
 	// User is as whom to act, if not as the actor's own user.
 	User string

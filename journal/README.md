@@ -173,4 +173,5 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [E2B's protocol](e2b.md)
 - [The reference worker](reference-worker.md)
 - [Figures of the second release](second-release-figures.md)
+- [Figures of version 5](version-5-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)

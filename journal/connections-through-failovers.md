@@ -112,6 +112,34 @@ Its first run reported five early ends. Python 3.11 returns an end for a reset u
 
 Three scenes with sleeping threads, of 1, 2 and 41, all passed without the fix for an unreadable send queue. I did not find out why, and made that read fail directly.
 
+## The other half of the deaths
+
+By a model that had not written it, at eef90c09. It had four cores, shared with its other tests, of a machine whose load was 120 to 770.
+The disk had no room for 27 readers, so these are `-bench Turns/curl-1.1 -readers 13 -heap 64`, with `-kills` 10 or 5. Each run draws new instants.
+
+| Deaths | Asked again by default | Median age of the restored cut, s | Asked again if durable | That age, s |
+|---|---|---|---|---|
+| 130 | 2 | 1.7 | 0 | 2.1 |
+| 130 | 2 | 2.9 | 0 | 1.4 |
+| 65 | 13 | 1.5 | 0 | 1.6 |
+| 65 | 1 | 1.3 | 0 | 3.9 |
+| 65 | 2 | 2.9 | 0 | 4.2 |
+| 65 | 3 | 1.8 | 0 | 3.8 |
+
+No reply was spliced. An age runs until `fault kill` has returned, so it errs high. The benchmark now prints where each repeated request lay.
+
+- Ten came 0.04 to 1.8 s after the restored cut. That generation had not written them, so the rule demands the reset.
+- The 13 are all the actors of one death. For three minutes no worker of either of two clusters on the machine could start a sandbox, and an egress node waits for two.
+  The likely cause is a third cluster's worker that was stopped with the machine's lock on host ids, which no start waits for any longer. Nobody saw the holder.
+
+With the second pass that makes 34 of 1,042 by default, or 96.7% whole, and so **the target of 97% is missed**. Without that one death it would be 98.0%. None of 1,008 durable ones asked again.
+
+Once that lock was fixed, we fixed the size of a new series beforehand: eight runs of 130 deaths at 8e3117f1, two at a time on six cores. They had 1, 1, 2, 2, 0, 1, 1 and 0 replies asked for again, so 99.2% were whole. No restored cut covered any of those requests.
+All series together make 42 of 2,082, or 98.0%.
+
+[The real programs](#real-programs) were run again on that build: Codex 0.182, Claude Code 2.1.361 and Gemini CLI 0.72, once in each mode, each with one call for the reply and one effect.
+With the flag, ssh and a WebSocket each echoed 752 messages exactly through five deaths.
+
 ## Not built
 
 - **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.

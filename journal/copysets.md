@@ -21,7 +21,9 @@ The others draw a million sets of disks against the real lists, and count a loss
 The suspicion had been that any three disks would lose a pack of three copies. That was wrong: copies stay on their group's nodes, however they are sent.
 But from five disks on, free stripes were hundreds of times worse than the release. Copysets are level with it or better up to ten disks, and six times worse at twenty.
 
-A lost zone and two more disks lost some free stripe for certain. Now the two must share a set, which is 20% by arithmetic; with fixed triples it was 0.4%.
+A lost zone and two more disks lost some free stripe for certain. Now the two must share a set, which a first estimate put at 20%; with fixed triples it was 0.4%.
+Counting all pairs of the other two zones against the real lists gives 24% among 400 nodes, 70% among 99, 95% among 48 and all among 30. That assumes that any two nodes of a set have a stripe in common.
+The pairs that share a group, as placed at the founding, are 0.4, 1.5, 3.2 and 5.3%.
 No placement can do much better if a repair is to have 100 sources, since those are the nodes that share stripes with the dead one.
 
 ## Options

@@ -26,7 +26,7 @@ No kernel gives two superblocks one number, so two copies on a kernel cannot be 
 ## The pool
 
 The kernel hands out the lowest free anonymous number. A mount namespace that a machine's workers share holds an empty tmpfs for every free number
-below 11,264. An overlay gets its number by dropping that tmpfs and mounting at once. Stet's other mounts take a shared lock, so that none
+below 15,360. An overlay gets its number by dropping that tmpfs and mounting at once. Stet's other mounts take a shared lock, so that none
 gets in between, and first plug what has come free. A sandbox's end returns its numbers under the lock.
 
 The first version passed after a move and failed after a death. The likely cause was other software on the same machine, which mounted under the
@@ -160,4 +160,33 @@ A suspicion no longer refuses a start: an empty lock file had cost the failover 
 
 **Held:** better-sqlite3 12.11 with three writing threads and 200 MiB of buffers, through a chain of ten forks of forks, with exact counters in both journal modes. Databases in `/app`, `/etc`, `/run` and `/dev/shm`, held by four preforked processes, through three forks that never touched them, a move, a failover and an import. Those in a sandbox's bind mounts, through a fork and a move.
 
-**Open, with rows:** a program's own copy of the pair changes, and a tmpfs's other users still see a new device. By reading, a cut between the two stores that make a pair also misses it; that is one or two instructions of an open.
+**Left open then:** a program's own copy of the pair changed, which [is fixed](bugs/fork-changed-a-programs-memory.md), and a tmpfs's other users saw a new device. By reading, a cut between the two stores that make a pair also misses it; that is one or two instructions of an open.
+
+## A sandbox's tmpfs
+
+It had the lowest free number, which on another worker nearly always belongs to some actor's `/proc` or `/dev`.
+
+| Option | Outcome |
+|---|---|
+| Places in each actor's slot | Only reasoned about. Codex has 20 for a command, so 41,000 more plugs. |
+| Numbers only for those that matter | Only reasoned about. When one is mounted, nothing shows that. |
+| **Draw each from 4,096 more plugs** | Chosen. A restore takes the same plug if it is there. |
+| Refuse a locked file under another number, as on the volume | Not built. Nothing holds these numbers while a sandbox ends, so on one machine a stranger's mount would leave the actor stuck. Each worker turns it away once instead. |
+
+A draw holds the lock only shared, since tenants cause it, and tries four times. A restore holds it alone, for one mount at a time.
+By arithmetic, a tmpfs finds its number taken on 9% of workers that have 375 such mounts, and on 37% of those with 1,500. A fork beside its parent always does, which stays a known issue.
+
+The cost was measured only on four cores of an overloaded machine, in two alternating runs. Of 30 commands in bubblewrap with 19 such mounts, the quickest took 72 and 73 ms before, and 125 and 111 after; the medians were 128 and 109, then 223 and 140.
+The median of five restores of its processes was 82 and 74 ms before, and 110 and 66 after.
+
+On that machine `TestASandboxsTmpfsKeepsItsDeviceNumber` kept the number in 40 of 52 moves and resumptions, and an event told of each loss. Dozens of workers ran there whose pool ended below these numbers, so their mounts took any that came free. We take that for the cause, and did not run it alone.
+
+### Attempt to break it, by a model that had not written it
+
+It kept the number in 34 of 40 moves and resumptions, beside other clusters. Two of the six lost numbers were still in use when we looked: by the `/proc` and the `/dev/mqueue` of other clusters' actors. The other four were in no process's mounts.
+So the cause is that a tmpfs ends under no lock and with no pin, unlike an overlay, and its number is the machine's lowest free one until the next refill. We did not find out which release those two workers ran. By reading, this one can do it too: a new sandbox mounts some time after its worker's refill, and an IPC namespace is made under no lock. A move to another machine has no such race.
+
+None of those 40 restores failed, nor did 20 forks with locked databases in a tmpfs. Forty mounts at once each got a drawn number, and a remount kept its files. A draw cannot take an overlay's number, as the ranges are apart.
+By reading, one actor can hold all 4,096, as it may have 8,192 mounts. Its neighbours' then get ordinary numbers, as before this change.
+
+In four alternating runs of 20 commands on an overloaded machine, the quickest with 19 mounts took 79 to 97 ms before and 113 to 134 ms after, which is under 2 ms for each mount. With one mount they took 18 to 22 ms, and then 20 to 44.

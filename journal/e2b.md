@@ -49,7 +49,7 @@ Their imports were led to the package from npm, and all names but `*.localhost` 
 |---|---|---|
 | npm 2.68.0 | Domain and HTTPS | 174 of 179 |
 | The same, with a move of each sandbox begun at its creation and 0.7 s after each move: 138 completed | Domain and HTTPS | 173 of 179 |
-| npm 2.68.0 | A local cluster's | 163 of 179 |
+| npm 2.68.0 | A local cluster's | 163 of 179; 170 since [signed URLs work there](#signed-urls-without-a-domain) |
 | Python 2.34.0, synchronous | A local cluster's | 136 of 148. One failed on an error's wording, which has been changed since |
 | Python 2.34.0, asynchronous | A local cluster's | 137 of 146 |
 
@@ -62,9 +62,51 @@ PyPI was out of reach. Python's package is the source in E2B's repository from b
 Medians of 21 calls from Node were 115 ms for a command, 111 ms for a write and 42 ms for a read, beside a linter on the same cores. A command waits for two checkpoints.
 79 MB of output arrived whole through a move.
 
+## Signed URLs without a domain
+
+Seven of the eleven tests that failed only on a local cluster were of signed URLs. Under `E2B_SANDBOX_URL` the package keeps just that URL's origin, so the request names no sandbox.
+
+| Option | Outcome |
+|---|---|
+| HTTPS on the local gateway, and no `E2B_SANDBOX_URL` | Reasoned only. Every command would then need `*.localhost` to resolve, and with `hosts: files dns`, as in most containers, the C library has no rule for it. |
+| One access token for all of a token's sandboxes | Reasoned only. It would not say which sandbox is meant, and would open them all. |
+| Try each sandbox with each of its tenant's tokens | Chosen. Anyone can cause that search, so a controller makes one at a time, and none among over 1,000 actors. `TestASignedURLIsSoughtAmongAThousandActors` tries both sides of that bound. |
+
+The run after it passed 163. Seven more fell into three minutes in which no worker on the machine could start a sandbox, and passed when their files were run again.
+The other four of the eleven fetch `https://PORT-ID.localhost`. They need a certificate, and a resolver that a cluster cannot provide without changing its host's settings.
+
+## Attempt to break it, by a model that had not written it
+
+It read the translation, the front's `Stet-Token-ID` and the gateway's part, and then ran the npm package on a local cluster with two tenants.
+
+| What broke | Fix |
+|---|---|
+| [Anyone could make a gateway's calls](bugs/a-gateway-lends-its-certificate.md), and so learn every tenant's URLs | Users' calls go without its certificate |
+| By reading: a call's body, of up to 4 MiB, was read before the front had counted anything. So one tenant's stalled calls took a controller's memory without bound | The translation has the front's bounds, with places of its own. That costs a call on a sandbox one more question to the leader |
+| By reading: each signed URL read the tokens from the store, in one queue with revocations, and any number could wait there | A controller checks four at a time. No test shows this |
+| By reading: a bare word that is no valid name, such as one of 64 letters, was sought in a registry | It is not found |
+
+**What held.** The other tenant's key and access token reached nothing through eight calls on a sandbox, the lists, snapshots and templates, nor with the controllers' own headers.
+A revocation ended two commands' streams and a watch within 0.7 s. Of 47 odd or oversized inputs, none gave a 500 or harmed the sandbox. On four saturated cores four refusals took over a second:
+1.1 s for 50,000 keys of metadata, 5 s for a write to a directory, 8 s to watch all of `/` and 31 s to list it. Thirty requests at once woke a paused sandbox, and all were served.
+Export, import, the feed and `update --outbound` refused the other tenant, nine bad files and eleven bad rules, each within 2.4 s. An import whose token was revoked halfway left nothing.
+
+## One failure of the protocol's test
+
+`TestProtocol` failed once under load, and its message was lost. Reading found no race. These runs had three to six clusters on four cores.
+
+| Runs | Failed |
+|---|---|
+| As it is | 0 of 61 |
+| With one node after another stopped for up to 0.7 s | 0 of 16 |
+| Stopped for 1 to 4 s, against a lease of 1.5 s | 5 of 22. Four moves and one upload of 6 MiB reported a failover or an interruption, as the manual says that they may |
+| The same with a lease of 5 s | 2 of 16, each in a stop that the load had stretched to as much as 6 or 21 s |
+
+So a worker that stalled past its lease is the likely cause, but that is not shown, and the test keeps its lease. A subtest's failure used to end its parent and remove the cluster under the others, whose errors buried the first. It no longer does.
+
 ## Left open
 
-- Under E2B's names, ports and signed URLs need a wildcard certificate. A local cluster has none.
+- Under `https://`, ports need a wildcard certificate and names that resolve. A local cluster has neither.
 - A controller's death fails the calls that it serves. The gateway could follow commands itself.
 - A list reads all of the tenant's sandboxes for each page, since it goes by age and Stet's by name.
 - A controller that dies between a resumption and its new timeout leaves the sandbox without one, until the caller connects again. The other order could remove a paused sandbox.

@@ -90,5 +90,5 @@ These held, in one run each on local clusters:
 - Upgrades from the last release with the workers first and last, and `key new` before their end. Instances older than their keys were updated, suspended, restarted, exported and failed over.
 - Markers in memory, files, `--copy`, environments, arguments, output and commands were on no store node's disk, and so not in the feed, nor in `warm/`. That covers forks, imports, restarts, an actor that wrote 70 MB/s, and what an upgraded actor wrote under its key. The same search found all six markers that this one had stored before, its environment among them.
 
-**Arguments are in etcd in plain text,** as the manual says, and the name of a program that cannot start is in the nodes' logs. Environments are in neither.
+**Arguments were in etcd in plain text,** which [is fixed](bugs/commands-in-etcd.md). The name of a program that cannot start is in the nodes' logs. Environments were in neither.
 A wrong guess: that the leader would hand out a stale ring after a recovery had lost an actor's first key. `TestAnActorMovesAfterARecoveryHasLostItsFirstKey` passed as it was.

@@ -1,8 +1,48 @@
 # The fidelity suites after the fixes
 
-## The last runs
+## At eef90c09 and d3cee805
 
-Run by one of the developers, on a machine of 32 cores with a load of about 50 to 200 from other work. No run showed a wrong result. The engine has not changed since 0ece30b.
+Run by a model that had written none of the engine, on 6 cores that other suites shared, at a machine load of about 120 to 600.
+
+| Suite | Commit | Result |
+|---|---|---|
+| CRIU's suite, `-parallel 8` | eef90c09 | 290 of 293 passed, and none was restored wrongly. `aio00`, `aio01` and `session02` did as always |
+| Chromium and the JVM, `-rounds 20` | d3cee805 | Ended for disk, at 14 GB, after 14 rounds without a failure |
+| The 16 real programs, `-rounds 6 -interval 1s -dwell 1s`, under pressure, in five groups | d3cee805 | 15 passed, and **Vim in tmux failed**. None of 1,856 counted checkpoints failed. Pauses passed 100 ms at p99 for nginx (103), Chromium (119), the JVM (184) and asyncio (210) |
+
+### Vim stalls by itself
+
+Six laps after its sixth restore, a typed line did not appear on Vim's screen in two minutes. **The cause is a bug of Vim's, which any pause can set off, and nothing is lost.**
+Its `inchar_loop` takes the time that has passed off a timeout, and waits at least once. If 1 ms passes between its two readings of the clock, the timeout of a poll becomes negative, which means for ever. The next key ends that.
+
+The first failure left no screens, so it is matched by its symptom alone. The evidence is from later ones:
+
+| Run | Result |
+|---|---|
+| Eight copies in the suite on four crowded cores, cut every 200 ms, twice | One stall each time. In the first, Vim was in `select`, with the last lap's screen |
+| The second of those, with a log of Vim's reads | Vim had read all twelve keys, and no input waited. Four restores later, `:w` showed and saved the whole line |
+| No Stet, and a sleep of 2 ms in every 101st `gettimeofday` | The same screens after 19 laps, in a `pselect6` with no timeout. With every 1,001st, none in 147 laps |
+| The same in every seventh, five runs of 40 s | All stalled in lap 4. With a clock that stands still, none did in 925 laps |
+| No Stet and no such sleep, on the crowded cores | None in 3,400 laps. Cuts make it likelier |
+
+The program now preloads such a clock, and keeps all its checks. A further key would also free Vim, but could hide a lost wake-up. In use, a pause can so delay Vim's screen until the next key.
+
+The wrong guesses were these:
+
+- **A race in the capture of terminals,** which dcf84019 had just changed. Its shortcut only reads, and is reached in effect only in canonical mode, which neither program uses. A poll of an empty terminal waits for the kernel's worker. Bytes are taken only once every thread that reads or polls a terminal is stopped. `TestBusyTerminalsLoseNoByteAndNoWakeUp` was written for this: beside six spinners, it lost nothing in over 2,000 cuts and 200 restores.
+- **The script's keys.** It types no Escape. `C-\` would flush a terminal that has `ISIG`, but Vim set its modes only once in 760 laps. Without Stet, 4,400 laps with 600 stops passed, and so did keys typed during an `fsync` of 2.5 s.
+
+These had not brought it back, on 6e8de739:
+
+| Attempt | Size |
+|---|---|
+| Six copies without their sleeps, cut every 100 ms, with no pressure | About 8,800 laps, 7,600 cuts and 35 moves |
+| Eight copies with no routine cut, stopped for 4 s with lowered limits and changed files | 132 times |
+| Six copies in the suite, under pressure | 12 deaths each |
+
+## At 0ece30b and 6cb1b4d
+
+Run by one of the developers, on a machine of 32 cores with a load of about 50 to 200 from other work. No run showed a wrong result.
 
 | Suite | Commit | Result |
 |---|---|---|

@@ -106,6 +106,24 @@ It would not notice a follower that never adopts; `test/e2e/hot_test.go` would. 
 
 Not run: a real 235eed42 beside it, a nearly full store at the takeover, a raced rebuild, outbound connections or a command's output through an adoption, and anything at full size.
 
+## A promotion after a burst
+
+The worst first save beside a hot actor took 11.6 to 13.8 s, against 4.5 to 5.7 with 235eed42, on six quiet cores:
+
+    stet bench --actors 12 --workloads c,go,python --memory 128MiB --files 128MiB --windows 0 --deaths 0 --drains 0 --workers 2
+
+The Go agents compile first, which puts them ahead of the store by up to 58 MB. A cut needs only the price of the last one, or nothing while its actor fills its state, and borrows the rest. But a promotion had to be paid in full, from a share of 12.5 MB/s.
+It now borrows likewise if the newest cut rewrote under 4 MiB or had grown, and only what an actor may owe (60d81609). An actor that goes on rewriting pays first, as before.
+
+That command then gave 4.0 s, in one run on four busy cores, with no run of the older builds there. In a smaller trial, four programs stopped rewriting 20 MiB beside a fifth that went on. The builds took turns:
+
+| | 235eed42 | Before | After |
+|---|---|---|---|
+| Until the last was saved, s | 2.5, 3.8, 1.9 | 2.6, 4.7, 2.8 | 4.5, 0.9, 0.6 |
+
+Backlogs of that size hardly show the regression. The cause of the 4.5 was not found.
+A hot C agent with 200 MiB of files lost 8.4 s in a death before these changes and 7.4 after, with its cut 4.9 s old in both. That is one death each, on four overloaded cores.
+
 ## Open
 
 [Other swaps that cost the follower's cut](bugs/followers-cut-lost.md) and [the climb](mirrors.md) were dealt with later.

@@ -107,3 +107,15 @@ The count of the kernel's work items was read, and met only in this way. No host
 
 **Changed tests.** A family's first stage no longer spilled; it is now evicted. The cross-check now passes a stack's new address only if the memo does not use it.
 Each of the six agents noticed one stale page of memory, and one of a file. The shell agent's sum could not show two pages that had changed places, and now can.
+
+## The buffer after a first save
+
+A typical agent's extra memory had risen from 15% to between 28 and 114. Its first save goes through the buffer, which then kept those pages for a minute. Only hot cuts need that much again.
+So idle memory now lives for 6 s, and goes within 12, unless a hot cut has asked for room in the last 30 s (9f237c75). Where one has, nothing changes.
+
+With a typical C agent of 1 GiB, the worker's processes held 715 to 741 MiB for 10 s after its filling, and 174 to 226 from 12 s on, in one run. 235eed42 had about 215 at 15 s, in three.
+Three other runs of the new build still had 600 to 900 at 15 s, against 770 and 1,300 before. We wrongly took it that their first saves had ended later: a quiet machine still read 54 and 96% after 20 s and more.
+By reading, one open region in a cut that had filled a GiB made the next cut ask for a GiB, and so count as hot. That request now counts only rewritten pages. It has no test.
+The memory then went within 12 s in two runs of two, and `stet bench --workloads c --paces typical --files 200MiB --windows 2` read 9.0 and 8.7%, in two runs side by side on four cores.
+
+**The first save itself still takes as much memory as it stages.** To hold it to the old allowance would send it through the disk again, and it took 3.0 s then, against 1.8.

@@ -44,4 +44,36 @@ What cannot be told apart: a job on a server's event loop from its ticks, and `w
 Of 14 jobs that wait 22 s under `--idle-after 3s`, 11 ended, also in bubblewrap and a process pool. Five servers and prompts slept.
 
 A Python program that waited for a child, with a `threading.Timer` to end it, was put to sleep, since no futex counted beside a `wait`. Now only a runtime's own are left out: Go's, which use plain `FUTEX_WAIT`, and those of threads with their own names, as Java's are. A program's thread that has a name is still missed there.
-The other two are by design: `setTimeout` in a process that also listens, and `read -t` on a pipe. They stop a job in the middle, so they have a row among the known issues.
+The other two are by design: `setTimeout` in a process that also listens, and `read -t` on a pipe. They stopped a job until the next request.
+
+## A server's timers
+
+A listener with `setInterval(f, 5000)` makes the same calls whether `f` is a job's step or sweeps a cache. And the kernel sees only an event loop's earliest timer, so a tick of 100 ms hides all others.
+No rule can therefore both let every server sleep and keep every timer punctually. One can make sure that each timer ends.
+
+| Option | Verdict |
+|---|---|
+| Count a server's long timers as jobs | Only reasoned about. Node's HTTP server has one of 30 s for ever, and a hidden one is still lost. |
+| Wake for the earliest timer | Only reasoned about. For most servers that is at once. |
+| Wake at a fixed period | Only reasoned about. Hourly, with an idle time of 5 minutes, is 8% of a worker's place for ever. |
+| Count output or changed files as work | Only reasoned about. `top` and PostgreSQL would never sleep. |
+| **Wake after as long as the actor has been quiet** | Built. A timer is late by no more than the quiet time or the first nap, and the wakes grow with the logarithm of the time. |
+
+A timer that is longer than the idle time has not been seen to tick, so it is kept punctually, for ten idle times after the last deed. A job that calls a model or any other service begins that anew with each packet. Ten is a judgement.
+The quiet time is stored beside the time to wake. A move or a worker's restart forgets it, which only costs wakes.
+
+In 5,000 drawn cases of `TestAServersJobGoesOnAndItsHousekeepingSeldomWakesIt`, no server was woken over 25 times in a year. With `--idle-after 1s`, waits of 25 s in asyncio beside a listener, in Node behind a tick, and in `read -t` each ended in their second epoch.
+With 3 s, HTTP servers in Node and Java slept within 10 s, and were woken twice and once in 160 s; a shell was not. A listener's five silent waits of 8 s ended after about 2 minutes, as the fifth began too late to be punctual.
+
+### Attempt to break it, by a model that had not written it
+
+| Found | Fix |
+|---|---|
+| `stet suspend` of an actor that slept changed nothing, and its timer woke it 11 s later. | The record is marked as suspended by a user. |
+| That mark was only in the index. After a wipe of the controllers, an old time to wake in the head ended a suspension. | A suspension takes that time out of the head. Its timers then stand still from the last cut, as in any suspension. |
+| An actor that expired in its sleep, with `--suspend-at-expiry`, stayed due for ever: four reads of its head and four writes to etcd a second. | It gets the same mark. |
+| A timer in a named thread, as Java's are, never ended if its process waited for a child and was no server. | It counts as a server's timer. |
+
+**Held:** with `--idle-after 1s`, and two deaths of the leader, servers in Node, Go and Java were woken for about 7 s at a time, at intervals that doubled to 5 or 6 minutes within the run. Uvicorn, which began later, did the same. A job of 40 s ended after 40 s in Node, 63 in uvicorn, 68 in Go and 71 in Java, all within the manual's bound.
+
+**The proof holds:** two programs that make the same calls cannot be treated differently. Its table had bounded a timer's lateness by its length, which is true only of one that is set at a deed. By arithmetic, a server that sends a packet at each wake never backs off, and with an idle time of 5 minutes is awake for a third of the time.

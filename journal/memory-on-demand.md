@@ -112,3 +112,30 @@ Those lists are now a table (50865b76), and the load uses all processors in plac
 
 Dead pages are still read and decoded: a frame has one checksum and is one block of its codec. To skip them takes smaller frames or more compaction.
 No CRIU was run beside it. Debian's 3.17 does not start on Linux 7.3.
+
+## A first answer that had become slower
+
+A typical agent answered 0.16 to 0.31 s after a warm `resume` had returned, against 0.02 to 0.08 with 235eed42, on a quiet machine.
+
+**Wrong guesses.** We took that for the price of the failover's gains: the load's full width, the eager load of the volume, and the earlier refill of the page cache. With all three undone, four busy cores still gave 0.30 and 0.34 s, against the release's 0.07 to 0.16.
+The agent's wait channel then showed it in `handle_userfault` for over half of that time, and a list of its faults had five in a row for each 16 KiB.
+
+**The cause.** A fault should install its whole frame, since it has to decode that anyway. It learnt the frame's pages from an optional method of the space. Two wrappers that look for signal frames in loaded pages hid that method.
+It is now part of `page.Space`, so a wrapper inherits it (593caeeb). `TestAFaultBringsItsWholeBundle` fails without that. Forks, moves and idle actors' failovers take the same faults; they were not timed.
+
+A typical C agent with 1 GiB each of memory and files, with the cluster on tmpfs and four cores of a machine at a load of 100 to 250. The variants of each row took turns. Seconds from the return of `resume` to the answer:
+
+| | All processors | Half | Half, and files after memory |
+|---|---|---|---|
+| A page for each fault | 0.66, 0.59, 0.47 | 0.35, 0.40, 0.34 | 0.41, 0.35, 0.26 |
+| A frame | 0.63, 0.36, 0.19 | 0.25, 0.24, 0.17 | 0.24, 0.29, 0.18 |
+
+So a resume has half the processors again, unless the actor is hot. On a larger, quiet machine that alone had gained nothing. The files' load was left as it is. Then whole builds took turns, with two resumes each:
+
+| | To the answer | From the resume's start to a check of all its data |
+|---|---|---|
+| 235eed42 | 0.10, 0.11, 0.04, 0.03, 0.23, 0.14 | 2.7 to 5.2 |
+| Before, two runs | 0.29, 0.23, 0.35, 0.18 | 2.4 to 3.2 |
+| 593caeeb | 0.17, 0.09, 0.13, 0.14, 0.19, 0.11 | 2.8 to 3.4 |
+
+**Left.** The median is still 30 ms worse than the release's. The agent waits 10 to 50 ms for a processor, against 5 to 20.

@@ -134,3 +134,30 @@ Codex, sandbox-runtime and Chromium each went through 40 moves and 20 deaths in 
 - The filter refused `pid_max`, `shmmax` and `shm_rmid_forced`. Reads, a network's settings and `bwrap --disable-userns` worked.
 - A Jupyter server's kernel kept its history and its lock through three forks of forks and a failover. Python's `grpcio` got trailers, errors and 3 MB through the gateway, and a stream in both directions. None of 200 calls went wrong around a move and a restart of the worker.
 - A tmpfs of 40,000 files under renames was whole after a move and a failover; its pauses took 230 to 280 ms. Three threads, each with its own network, host name and database in a tmpfs, kept them through a move, a fork and failovers.
+
+## A third time, on starved cores
+
+Three runs of the suite with `-moves -pressure 0`, on four cores of a machine whose load was 130 to 500. In the first two, two other clusters shared those cores, and each run was stopped once two programs had failed.
+
+| Run | Outcome |
+|---|---|
+| 1 and 2 | One of Chromium's moves [went back to its source](bugs/a-slow-source-sends-a-move-back.md) in each. That is fixed |
+| 1 | sandbox-runtime said "socat not installed", 3 s after a move. By its source it gives `which` one second, so starvation or the move's blackout is the likely cause |
+| 2 | Codex failed the command that a move had met, with "cannot establish app-server socket mount isolation". The command did not run |
+| 3, with the fix, and mostly alone | Each went through 20 moves and 10 deaths, and stayed confined. None of 1,611 checkpoints failed. Pauses at p99 were 90, 121 and 130 ms, so two miss the promised 100 |
+
+**Codex's failure is open.** By its source it reads a directory's `mnt_id`, and then wants that id in `mountinfo`. The kernel numbers mounts for the whole machine, so a restore between the two readings breaks it.
+I did not see where the cut fell; `test/known/mounts-get-other-ids.sh` shows the mechanism.
+
+### An attempt to keep mounts' ids
+
+`mnt_alloc_id` gives the lowest free id of the machine, and no call chooses one. A plain actor had 31 mounts, and a small sandbox of bubblewrap's 39 more. The trials were small programs apart from the engine, each run once, at a load of about 170 with other clusters on the machine.
+
+| Option | Outcome |
+|---|---|
+| A pool, as for [device numbers](device-numbers.md#the-pool) | 600 detached binds held ids, at 16 µs each. Closing one and binding until no lower id was free gave the wanted id in only 66 of 200 tries, in 1.4 ms at the median and 407 ms at worst. Any other bind or new mount namespace on the machine can take it, and Stet has no lock on those. A namespace's copy also takes all its ids in one call, and a fork on its parent's machine could never have them |
+| Try a cut again while an `fdinfo` or `mountinfo` is open | A loop of Codex's two readings in an actor was stopped 1,500 times. 1,333 stops fell between the id and the table's end, and 1,324 of those showed such a file. So it would make this failure about a hundred times rarer. It misses the rest, and any program that keeps an id. Programs that poll `mountinfo` hold it for good, so the retries would need a bound |
+| Leave `mnt_id` out of `fdinfo` | Reasoned only. A copy of Codex's check then goes by the device. But every process's `fdinfo` would need a cover, and `statx` and `name_to_handle_at` give the id too |
+| Show ids of the actor's own | Reasoned only. It is the one whole fix: the worker would serve `mountinfo` and `fdinfo` in every proc, and answer those two calls, `statmount` and `listmount`. That is a round trip for each `statx`, which stalls while the worker restarts |
+
+None was built in. The second is the cheapest next step, and would not pass the known issue's test.

@@ -25,3 +25,22 @@ That did not help the checker: at c4ee46c0 and a load of 165, the same command g
 
 That run also flagged promise 3 once, for a checkpoint that returned a generation from before its call. The history shows the actor suspended at that generation, for which that is the right answer.
 It had yet to give its first answer, so the judge knew of no instance that began from there. The judge now takes the heads for proof: a claim of that generation, or the same suspension before and after the call began. That history was not kept, so `TestVerdicts` has scripted ones.
+
+## With a control
+
+Later a throwaway worker also logged the start and end of every stop that it made. The times between two replies that hold no such stop are a control: the same actors, left alone. Times with a fault or a handover are left out.
+Each column is one run at eef90c09, on six cores of a virtual machine.
+
+| Milliseconds at p99 | Seed 19001: 21 actors, errands | Seed 19008: 10 actors, nearly calm |
+|---|---|---|
+| The cores' time that was idle, and that the host stole | 5%, 19% | 39%, 15% |
+| The checker's figure | **224** | 63 |
+| As workers report it | 78 | 43 |
+| Longest gap between two replies with no stop; without its waits for a processor | 87; 9 | 14; 3 |
+| The same with a stop | 178; 62 | 42; 37 |
+| Longest logged stop there, with failed attempts and the release of all threads | 106 | 60 |
+
+Seed 19001 had 285 gaps of 100 ms or more, and the other none. Of those, 199 held no stop at all, and the thread was runnable for 89% of their time.
+Twenty held 100 ms or more of stops, so saturation stretches real pauses too. The longest step of such pauses was, about equally often, the flush of files, the descriptors, the release or the stop itself. No one step is at fault.
+
+Stet's priorities add to the waits: each node weighs as much as 28 ordinary sessions, and a local cluster has twelve on its actors' cores. We did not measure that part alone.

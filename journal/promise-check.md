@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The check at 36f52456](#the-check-at-36f52456) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last section](#the-check-from-eef90c09-to-60d81609) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -302,7 +302,7 @@ That run wiped all controllers twice, and the manual says that this loses reques
 | P2 to P4 | Held | Record. A fence shortens transfers, which P3 does not cover: check-11 |
 | I1, U1 to U3, U5, U6 | Held | Record |
 | U4 | Held | `earlier.sh` |
-| D16, S8, S12, X7, T4, T7, T8 | Not checked in this round | Their tests are named in the first |
+| D16, S8, S12, X7, T4, T7, T8 | Not checked this time | Their tests are named in the first |
 
 ## The final round, at 6c0d462
 
@@ -839,3 +839,77 @@ The record of seed 18006 passes the mended judge. It was not run again.
 - `TestARestartedWorkerSavesAnImagesActorAgain` with [its longer lease](bugs/tests-that-failed-by-chance.md) was read. Its assertions are the same, and the manual gives a crashed worker only the rest of its lease. The cause of its one failure remains an inference.
 
 Not reached: a storm, which needs over 500 actors; a recovery of the store; 1,000 faults on one commit. The hot stories do not require that a mirror is used, and the logs show one in only three rebuilds.
+
+## The check from eef90c09 to 60d81609
+
+A model that had written none of the product ran these on six cores, mostly beside one to four other clusters or suites. It wrote the one fix below.
+No run showed a lost acknowledgment, a torn cut, a second committer or a wrong byte. **Twelve of sixteen failed on pauses,** which [were mostly waits for a processor](pauses-that-actors-see.md#with-a-control) where that was measured.
+
+| Commit | Seed | Stories | Faults | Pause, p99 (as workers report it) | Longest failover |
+|---|---|---|---|---|---|
+| eef90c09 | 19001 | At random, all kinds | 47 | **224 ms** (78) | 10 s |
+| eef90c09 | 19003 | The new ones that need no hot actor | 24 | **170 ms** (73) | 3 s |
+| eef90c09 | 19005 | `hot-crowd` | 1 | **341 ms** (127) | 6 s |
+| eef90c09 | 19006 | The new `hot-` ones, coded | 22 | **375 ms** (105) | 3 s |
+| eef90c09 | 19007 | At random | 67 | **113 ms** (66) | 15 s |
+| eef90c09 | 19008 | `calm`, `blip`, alone on its cores | 2 | 63 ms (43) | |
+| Before 424630dd | 9441832001 | Deaths and power cuts | 48 | 70 ms (28) | 21 s |
+| 03d97385 | 9442390001 | Errands, keys, hasty stops | 11 | 89 ms (50) | 3 s |
+| 03d97385 | 9442390021 | Recoveries, full and hung disks | 22 | **610 ms** (72) | 7 s |
+| 03d97385 | 9442390022 | `upgrade` from 235eed42 | 13 | **168 ms** (77) | |
+| 03d97385 | 9442877001 | Zones, notices, sick workers, coded | 33 | **253 ms** (76) | 53 s |
+| 03d97385 | 9442879001 | Ten of workers. Interrupted | 16 | **430 ms** | 11 s |
+| 03d97385 | 9442879002 | At random, `--direct` | 76 | **244 ms** (51) | 38 s |
+| 60d81609 | 9443984001 | Thirteen `hot-` ones, coded | 36 | 98 ms (48) | Under 60 s |
+| 60d81609 | 9443984002 | `hot-crowd` | 1 | **518 ms** (87) | Under 60 s |
+| 60d81609 | 9444189001 | At random, all kinds | 21 | **298 ms** (66) | Under 60 s |
+
+- **B8 and B10 were broken once,** in `TestPromisesHoldUnderFaults`: [a hung worker stopped every start on its machine](bugs/check-24-a-hung-worker-holds-the-ids.md). That is fixed.
+- The 53 s were in `slow-successor`: the large actor came back on the worker with the slow link.
+- Seed 19003 also met two errors of the new stories. The judge blamed a rebalancing for a death 13 s later, and the checker's client of the store had no certificate.
+- Four more runs were ended early and have no verdict. In two, the new errands' actor had an `--interval`, and so no follower. One was `every-neighbour`, after 14 minutes.
+- `directed.sh` kept all seven. Of the 131 tests that the list names, two failed, in the minutes of that stall.
+
+`check verdicts` now gives each promise a verdict with counts, from histories and the output of tests. S8, S11, X7 and T4 have stories, and held. S12 and T8 have only their tests, which passed.
+None of the fourteen new stories has a planted bug. No story has a disk that is slow and does not hang, or a lost zone without room; and nothing shows that `hot-death-in-stripe` hits a stripe each time.
+
+### Others' changes, read a second time
+
+| Change | Finding |
+|---|---|
+| 7ab994aa: a claim of a generation shows a rest | Too wide. A sleeper that had woken and answered could acknowledge the generation of its sleep. The suspension must now be no older than the last answer's epoch |
+| 36f52456: a detour beside a move; an unheard first host | Sound. Neither excuses a loss, and the second covers only connections from before the first answer |
+| 2248e85b: the simulator's lost zone | Both excuses were too wide. A follower is now full only of actors that it has followed, and a start counts as a move for a second. The longest took 0.15 s |
+| 08284451: the wait for forks | Right. It now has a test that fails without it |
+| feeb172b: news of settled blobs | Right. Its three commands are exactly those that succeed without reaching the catalog, and a refused one tells again |
+| A lease of 5 s in `TestARestartedWorkerSavesAnImagesActorAgain` | Sound. The test is of saving, and its assertions stand. The story `restart` keeps the default lease |
+| 424630dd: a rebalancing explains a move | It excused no loss of work. But it excused lost requests, pauses and replacements of actors that stayed. It now covers only those that left the worker |
+| 8b7f991c: a held request keeps a server awake | Stricter, as no timer helps. It had dropped the check of the answer, which is back |
+| f0eb2bdc, and nine old cases ported to new names and to shared pack files | As strict as before, or stricter |
+| 9614151e, 7bca7ad1 and 643a6fe1 | Right, by reading. In the first, only a choice that is not JSON counts as damaged. One that cannot be read otherwise keeps an empty index waiting |
+
+## 1,812 faults on fa4dbfbd
+
+The independent checker's 25 runs took 28 minutes on fresh seeds from 9446387001, with up to nine clusters on 20 cores. The shared cases ran on the other 12, and the load was about 350. **Fourteen runs failed.**
+Each of the 171 promises has a verdict: 146 were kept, and 25 are marked as broken by the events below. No acknowledgment was lost, no cut torn, no byte wrong and no actor stuck. The longest failover took 31 s.
+
+| Event | Count | What we found |
+|---|---|---|
+| A connection was silent for 10 s | 19, in 6 runs | We traced two runs. In both, a move waited for its sandbox or its thaw for over 10 s, which is a known issue. In one, other clusters' starts stalled at the same moment. A later sample showed many threads waiting for the kernel's lock on networks |
+| A connection was reset | 1 | Its actor was moved to a worker just as that was killed, so the reset was due. The judge had not heard from it there |
+| Pauses over 100 ms at p99 | 4 runs, 103 to 126 ms | Workers reported 51 to 69 in those. The run with all 21 actors and the least company had 48 |
+| An actor fell silent in an outage of the stores or the controllers | 3 | Each was in a move that took seconds |
+| An instance was replaced without a cause | 1 | It was handed over, losing nothing, just after its worker's restart in an outage of the store. We did not find who had asked for that move |
+| `TestTheFeedCountsThroughAnActorsWholeLife` | 1 | A worker's restart became a failover, which the feed recorded. We infer that it outlasted the lease |
+| `TestTheFirstNodeThatReturnsToAZoneTakesOnlyItsShare` | 1 | The store refused new actors. Our guess is that slow nodes were taken for away, after the test's 4 s |
+
+On the same commit and at that load:
+
+| Suite | Result |
+|---|---|
+| Shell cases | 181 of 184 passed. Two could not run, and one had no result in 20 minutes |
+| Go cases; earlier formats; the last release's manual; real programs, at six rounds | All passed |
+| CRIU's suite | 289 of 293. The one beyond the usual three is `poll`, whose own timeout of 10 s passed |
+| Upgrades from 235eed42 | All ten tests passed. The checker lost nothing in either order, but both runs failed on pauses (184 and 124 ms) and on silent connections |
+
+With less load, those three shell cases passed, CRIU's suite had 290, and the store's test passed nine times of nine. The checker's failed runs were not repeated.

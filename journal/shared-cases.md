@@ -1,7 +1,32 @@
 # The reproductions of the bugs of 3e6ac60
 
-There are 178 cases, written against 3e6ac60 or against earlier releases, and 12 more of 235eed42's wrong behaviour. Each run had six to ten at a time, on 32 cores or 16 of them.
+There are 178 cases, written against 3e6ac60 or against earlier releases, and 28 more written against 235eed42. Each run had six to ten at a time, on 6 to 32 cores.
 A case that passes does not close its bug's whole kind: each bug's file says what is left, and the README lists what is open.
+
+## At eef90c09
+
+A model that had written none of the fixes ran 204 of the 206 on 6 saturated cores, at a machine load of 80 to 890. The two that put 5cecbc3's nodes beside today's are retired.
+**All 20 Go cases passed. Of 184 shell cases, 173 passed, four failed and seven could not run.** Two Go cases were cut short by a mistake in the runner, and started again.
+
+Each of the eleven was then run once more, one at a time, on d3cee805 or (the last two) 6e8de739, and passed. That does not show the cause where the table says "probably".
+
+| Case | What it said | Cause |
+|---|---|---|
+| `spawn-on-fifo`, `start-times`, `many-watches` (failed), `traced-process` | A move, a failover or a start made no progress for up to 183 s | A bug, fixed in 03d97385. A hung worker of another cluster held the machine's lock on user ids in those same three minutes |
+| `connections-use-up-worker-descriptors` (failed) | One of the neighbour's 8 checkpoints took over 10 s | Probably the load. The worker had 130 threads, and never ran out of descriptors |
+| `idle-after-new-leader`, `repeated-update-acts-again`, `dns-starved-by-neighbour` | A step of the set-up failed or came too late | Probably the load |
+| `fsck-stops-at-damage` | No large blob | The case was outdated, as packs now share files. Its port finds the same place on each node by its content |
+| `one-full-disk-stops-groups` | Only 218 of 320 checkpoints in 300 s | The load. Alone it takes 77 s |
+| `restart-with-one-store-down` | Only 6 restarts were quick | The load. Alone it had no failover in 12 restarts |
+
+The eight Go cases listed further down were ported again, with no change to a limit or an assertion.
+
+| Also on eef90c09 | Result |
+|---|---|
+| `test/check/earlier.sh` from ddd961b, 5cecbc3, 3e6ac60 and 235eed42 | All opened whole |
+| The examples of 235eed42's manual, with its packages and with today's | Passed |
+| The checker's `upgrade` and `upgrade-reversed` from 235eed42, seed 1799442614, on the same cores as the cases | **Both failed**, with pauses of 115 and 148 ms at p99. Neither broke another rule. Alone on those cores, at 6e8de739, `upgrade` had 87 ms and broke no rule, but was ended during its last checks |
+| The ten end-to-end tests that take `-old`, with 235eed42 | Nine passed. `TestAWriteWithoutAnOffsetOutlastsItsWorker` **failed** since the write succeeded: it wanted the error of a still older worker. It now requires the whole write with either binary |
 
 ## At ea6b6063 and 2106aa8a
 

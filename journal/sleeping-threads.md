@@ -22,7 +22,7 @@ takes 100 ms with one tracer, and 65 to 70 ms with four or eight: each thread is
 - **That it has not run.** Its state and its counts of switches are read before the pause, once all others have stopped, and after everything has been captured.
   [Counters were rejected before](resting-actors.md), because a thread runs once after each stop. One that is never stopped does not.
 - **That it can do no harm if it runs.** A wake only spoils the cut, except while a queue is emptied for a moment. Those steps all go through the
-  [shield](shielding-errands.md), which refuses unless every sleeper is *sheltered*: only a thread of the tree can wake it, and its timeout is 120 ms away, and [still 30 ms at that step](bugs/a-sleeper-that-wakes-in-a-pause.md).
+  [shield](shielding-errands.md), which refuses unless every sleeper can be woken only by a thread of the tree, and [has no timeout at all](bugs/a-sleeper-that-wakes-in-a-pause.md#no-margin-of-time).
 - **What others do to it.** Limits, priorities, blocked signals, its group, its pages and the names of its files change without a wake. None of those is remembered
   by whether it has run: each is read, or [recalled by the kernel's fields](cheap-cuts.md).
 - **The cross-check.** In the generator and the engine's tests, every other cut then stops the sleepers, asks them everything, and compares.

@@ -51,7 +51,7 @@ But not all nodes were `ready` 120 s later, and the reason was not kept. Killing
 
 ## A lost zone and two more disks
 
-That still loses some pack 20% of the time. The chance is the share of the other zones' nodes that have a stripe in common with a given one, and those same nodes are a repair's sources.
+That still loses some pack 24% of the time among 400 nodes. The chance is the share of the other zones' nodes that have a stripe in common with a given one, and those same nodes are a repair's sources.
 So 2% would mean a repair of 20 minutes. A sixth parity shard (6+6) would make it none, for 2.0 bytes on disk and the links in place of 1.72. Neither was built.
 
 ## Attempt to break it, by a model that had not written it
@@ -61,7 +61,7 @@ A pack is committed without its slowest holder's shard, and that node rebuilds f
 Of 15 nodes in one process, one took 30 ms for each write of a shard and 400 for each sync. After 640 puts in 14 s it rebuilt 2.6 shards a second in an idle store, and still lacked 146 a minute later. Nothing was logged, as nothing failed.
 A host that withholds processors does the like, as that counts as lag: with the process stopped for 30 ms in every 60, an empty node rebuilt 36 small shards a second in place of 220. The bound of three rests holds only for a dead node's shards.
 
-A node now logs such a backlog; that was checked by hand, and has no test. Its pace is unchanged: each of those packs lacks only one shard, and a quicker pace would need its cost to commits measured on real disks.
+A node now logs such a backlog; that was checked by hand, and has no test. Its pace was [raised later](bugs/redundancy-returns-slowly.md).
 The first guess was a state that only the routine audit clears, which tests run every second and 48 nodes every four minutes. But 48 nodes in one process with the real pace, crashed together four times under puts, were ready 3 to 15 s after the last put. Their disks were in memory, without `O_DIRECT`.
 
 | Tried | Result |

@@ -19,15 +19,14 @@ Writing a segment before the swap would have let a replaced leader put other rec
 The index is the outbox: a note goes there with the wish, and is deleted once the tip has it. The tip names the notes of its last swap.
 A writer reads the tip, *then* syncs the index, then swaps. The sync proves that it led after the read, and that the last swap's notes are gone from the index before the tip forgets them.
 
-A zone's failover would add 50,000 writes, about 400 transactions, to the queue that grants leases. So beyond 1,000, notes of states and drains reach the index [a transaction at a time](bugs/what-the-feed-lost.md). A new leader compares each actor's state with its last record, which also covers a lost index and a leader of the release before.
-The price: if the leader dies during such a backlog, states that have passed again are left out. Totals are not.
+A zone's failover would add 50,000 writes, about 400 transactions, to the queue that grants leases. So the notes of one batch [share a key](bugs/what-the-feed-lost.md). A new leader compares each actor's state with its last record, which also covers a lost index and a leader of the release before.
 
 That comparison needs each actor's last record. There is no snapshot for it: every actor has a record each hour, so the tip only says how far back to read.
 
 ## Counters
 
 Each commit puts the instance's use in the head, beside the sum of the earlier ones. Rollbacks and tombstones keep it. A restarted worker needs no file: the cgroup and the link have gone on counting, and the head has the rest.
-The head alone would be wrong twice. An actor that is idle or never saved does not commit, and a removal kills without a commit. So the leader also asks the worker, for periodic records and just before a removal.
+The head alone would be wrong twice. An actor that is idle or never saved does not commit, and a removal kills without a commit. So the leader also asks the worker, for periodic records and just before a removal, and reads [what a dead one has stored](bugs/what-the-feed-lost.md#an-idle-actors-last-minutes).
 A reading can then be ahead of the head from which a successor counts on. Taking the maximum would hide the successor's use until it had caught up, so each record carries the difference.
 At first only the link and gateways' connections were counted. A connection that a restore has brought passes neither, and 100 kB on one counted as 304 bytes. The relay now counts those too.
 
@@ -47,7 +46,7 @@ By arithmetic, 150,000 running actors cost 167 reads of heads and as many calls 
 
 ## Open
 
-[Two losses](bugs/what-the-feed-lost.md) remain. What a tenant's actors *hold* in the store is in the quotas, and not in the records.
+What a tenant's actors *hold* in the store is in the quotas, and not in the records.
 
 ## Attempt to break it, by a model that had not written it
 

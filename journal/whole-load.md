@@ -4,7 +4,7 @@
 
 The run with 2,000 workers had made no routine commits. Emulated actors now have a small memory that changes at the mix's rates, and their workers' real scheduler has them commit, compact and collect.
 The target was the default cadence for ten minutes with every head checked. The first three attempts, on 42 store VMs of 4 cores and 21 emulators of 8, missed all of it.
-The fourth met it; [the operators' page](../docs/operate.md#commits-of-150000-actors-emulated) has its figures.
+The fourth met it; [the last section](#the-fourth-run) has its figures.
 
 ## Three attempts
 
@@ -58,3 +58,21 @@ Both were tried together as uncommitted changes, in turn with the plain build on
 It was prepared for 60 workers. Sixteen of 121 machines never started, and the wait used up the machine time, so it ran with 16 (a4aa07a).
 The draining worker that we destroyed had been emptied within 7 s, since a drain takes workers roughly in turn. We had added a second victim that was not draining, for that case.
 Its actors lost 4.7 s at the median. A new leader took about 2 s, and their cuts were about 1 s old, as workers of 2 cores stretch their cadence.
+
+## The fourth run
+
+2,000 workers with the real scheduler ran on 20 VMs of 7 cores, against 24 store VMs of 6 cores in three zones and three controllers: `fleet emulate`, and `fleet crowd 150000`. All settings were the defaults.
+Bytes and `bandwidth` were scaled down 500 times, and no worker fetched as a follower. Traffic went through tunnels on the same cores. A p99 is the worst of any 50 workers in any 15 s.
+
+| In the first nine minutes | |
+|---|---|
+| Load | 85,600 commits and 390 MB a second, none of which failed |
+| The store | 74 cores. From the third minute its data stayed at 170 GB and its metadata at 13 GB, so collection kept up. |
+| A commit, median and p99 | 130 and 930 ms |
+| A typical actor's age, median and p99 | 0.76 and 2.5 s |
+
+| In the tenth | |
+|---|---|
+| 100 workers freeze at once | Their 2,737 typical actors lost about 8 s at the median and **15.4 s** at worst. With 10 of 200 workers, the worst was 3.4 s. |
+| 25 s later, a zone of the store freezes | 76,000 commits a second went on, and none failed. A typical actor's age was 3.4 s at p99. |
+| Every head is read back, with that zone still down | All 150,000 had their acknowledged generation and the right pages. 202 had to be read again, as store nodes ran out of open files. |

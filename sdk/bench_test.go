@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,9 @@ func BenchmarkInterfaces(b *testing.B) {
 		rand.Read(data)
 		check(b, os.WriteFile(filepath.Join(inputs, name), data, 0o600))
 	}
+	u.Run("run", "--name", "template", "--", "sleep", "infinity")
+	u.Run("suspend", "template")
+	u.Run("update", "template", "--shared")
 	for _, way := range []struct {
 		name string
 		args []string
@@ -92,6 +96,22 @@ func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out st
 			return r.Stdout, err
 		}
 	}
+	backUp := func(suffix string) {
+		path := filepath.Join(inputs, "export")
+		timed("export"+suffix, func() error { _, err := c.ExportFile(ctx, "a", 0, path); return err })
+		state("import"+suffix, "running", func() (*v1.Actor, error) {
+			return c.Import(ctx, "b", func(w io.Writer) error {
+				f, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer f.Close()
+				_, err = io.Copy(w, f)
+				return err
+			})
+		})
+		check(b, c.Remove(ctx, "b"))
+	}
 	state("create", "running", func() (*v1.Actor, error) {
 		return c.Run(ctx, &v1.Spec{Name: "a", Args: []string{"sleep", "infinity"}, Labels: labels}, "", nil)
 	})
@@ -101,6 +121,7 @@ func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out st
 		timed("write-"+size, func() error { return files.Write(ctx, "f", bytes.NewReader(data), int64(len(data))) })
 		same("read-"+size, data, func() ([]byte, error) { return files.Read(ctx, "f") })
 	}
+	backUp("-200MB")
 	check(b, files.Remove(ctx, "f"))
 	for i := range uint32(9) {
 		state("publish", "running", func() (*v1.Actor, error) {
@@ -121,6 +142,29 @@ func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out st
 	state("resume", "running", func() (*v1.Actor, error) { return c.Resume(ctx, "a") })
 	state("fork", "running", func() (*v1.Actor, error) { return c.Fork(ctx, "a", "b", 0) })
 	timed("kill", func() error { return c.Remove(ctx, "b") })
+	backUp("")
+	state("update", "running", func() (*v1.Actor, error) {
+		return c.Update(ctx, &v1.UpdateRequest{Name: "a", MemoryBytes: 2 << 30})
+	})
+	state("restart", "running", func() (*v1.Actor, error) { return c.Restart(ctx, "a") })
+	check(b, c.Remove(ctx, "a"))
+	state("template", "running", func() (*v1.Actor, error) {
+		return c.ForkWith(ctx, &v1.ForkRequest{Template: "template", NewName: "a"})
+	})
+	newest := func(after uint64) uint64 {
+		for record, err := range c.Feed(ctx, "", after, false) {
+			check(b, err)
+			after = record.GetCursor()
+		}
+		return after
+	}
+	last := newest(0)
+	timed("feed", func() error {
+		if newest(last-1) < last {
+			return fmt.Errorf("the feed lacks record %d", last)
+		}
+		return nil
+	})
 	check(b, c.Remove(ctx, "a"))
 	return out
 }

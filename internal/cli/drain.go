@@ -55,6 +55,9 @@ func (a *app) showDrain(before, now *v1.DrainResponse) {
 	if len(now.Waiting) == 0 && now.Reason != "" && now.Reason != before.Reason {
 		a.Warn("the drain waits: %s", now.Reason)
 	}
+	for _, name := range slices.Sorted(maps.Keys(now.Lost)) {
+		a.Warn("%s", now.Lost[name])
+	}
 	for _, connection := range now.Ended {
 		a.Warn("%s", connection)
 	}

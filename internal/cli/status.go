@@ -42,7 +42,7 @@ func (a *app) status() *cobra.Command {
 		}),
 	}
 	// The page keeps the status in view. It is off because it opens a port
-	// and runs until it is interrupted. Turn it on to watch a cluster in a browser.
+	// and runs until it is interrupted. Turn it on to watch a cluster in a browser. See journal/packaging.md.
 	cmd.Flags().BoolVar(&web, "web", false, "serve a page on this machine's loopback until interrupted, and print its secret URL")
 	cmd.Flags().Uint16Var(&port, "port", 0, "the page's port (default any)")
 	return cmd

@@ -29,16 +29,19 @@ type cutter struct {
 	allowForks func()
 	paused     time.Duration
 	flush      *policy.Flush // Nil unless Stopped has run.
+	shielded   bool          // It has wanted a shield.
 }
 
 // attempt runs a plan of that name.
 func (c *cutter) attempt(ctx context.Context, plan policy.Plan) (*Cut, policy.Outcome) {
-	c.flushLimit, c.paused, c.flush = plan.FlushLimit, 0, nil
+	c.flushLimit, c.paused, c.flush, c.shielded = plan.FlushLimit, 0, nil, false
 	cut, err := c.try(ctx)
-	return cut, policy.Outcome{Err: err, Paused: c.paused, Flush: c.flush}
+	return cut, policy.Outcome{Err: err, Paused: c.paused, Flush: c.flush, WantedShield: c.shielded}
 }
 
-var darings = map[policy.Sleepers]tracee.Daring{policy.StopAll: tracee.StopAll, policy.LeaveSheltered: tracee.LeaveSheltered, policy.LeaveAll: tracee.LeaveAll}
+var darings = map[policy.Sleepers]tracee.Daring{
+	policy.StopAll: tracee.StopAll, policy.LeaveUntimed: tracee.LeaveUntimed, policy.LeaveSheltered: tracee.LeaveSheltered, policy.LeaveAll: tracee.LeaveAll,
+}
 
 // stopAll stops the tree as planned, and with it the sleeping threads that are wanted.
 func (c *cutter) stopAll(ctx context.Context, s policy.Stop, beginning func(), wanted func(tid pidns.HostPID) bool) (*pause, error) {
@@ -109,6 +112,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	at := time.Now()
 	k.splits.note("stopped")
 	err = c.capture(p, k)
+	c.shielded = p.WantedShield()
 	if err == nil && c.Hold {
 		defer func() {
 			if err == nil {

@@ -62,6 +62,31 @@ func TestATracedProcessThatCouldNotBeGivenBackIsRefused(t *testing.T) {
 	enginetest.RunC(t, "testdata/sealed.c")
 }
 
+// Each changes its ids under strace, or is a set-id program, and then stays.
+func TestTracedProgramsThatChangeTheirUserAreSaved(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "strace")
+	a := enginetest.New(t)
+	out := a.Start("strace", "-f", "-o", "/dev/null", "sh", "-ec", `stay='echo changed; exec sleep 1000' nobody='setpriv --reuid 65534 --regid 65534 --clear-groups'
+for mode in 4755 2755; do
+	install -o 1 -g 1 -m $mode /bin/sh /app/sh$mode
+	$nobody env /app/sh$mode -pc "$stay" &
+done
+runuser -u nobody -- sh -c "$stay" &
+su -s /bin/sh -c "$stay" nobody &
+chroot --userspec 1:1 / sh -c "$stay" &
+python3 -c 'import subprocess, sys; subprocess.run(sys.argv[1], shell=True, user=1, group=1)' "$stay"`)
+	out.ExpectCount("changed\n", 6)
+	a.Cut()
+	a.Move()
+}
+
+func TestATracedProcessThatKeepsTwoUsersAndNoCapabilityIsRefused(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	enginetest.RunC(t, "testdata/two_users.c")
+}
+
 func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
 	t.Parallel()
 	needProgram(t, "strace")

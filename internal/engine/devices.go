@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -12,22 +12,20 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/mounts"
-	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/sqlite"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A POSIX lock is a process's, so libraries such as SQLite keep a process's connections to a file apart themselves, and know the
 // file by device and inode. Under another device number two of them would write at once. So a restore that cannot
-// give a database its number gives the process's memory the new one. See journal/device-numbers.md.
+// give a database its number gives SQLite the new one. See journal/device-numbers.md.
 
 // A movedFile is an open one whose device or inode has another number than it had.
 type movedFile struct {
@@ -104,109 +102,89 @@ func (n Needs) CheckDevices(sb *sandbox.Sandbox, exact bool) error {
 	for _, f := range moved {
 		ofDatabase := func(db movedFile) bool { return db.database && db.Path == strings.TrimSuffix(f.Path, "-shm") }
 		if f.Writable && (exact && f.database || f.Locked && !slices.ContainsFunc(moved, ofDatabase)) {
-			return fmt.Errorf("the device number of %s, which is locked or an open database, is in use on this machine, and under another writes could be lost", f.Path)
+			return f.refuse()
 		}
 	}
 	return nil
 }
 
-// movedDatabases includes the suspected ones. Each tmpfs must have been filled.
-func (s *state) movedDatabases(sb *sandbox.Sandbox) []movedFile {
-	held, private := s.Descriptors.Held(s.Files), map[string]bool{}
+func (f movedFile) refuse() error {
+	return fmt.Errorf("the device number of %s, which is locked or an open database, is in use on this machine, and under another writes could be lost", f.Path)
+}
+
+// inTmpfs returns the numbers at the cut of those files that are in a sandbox's tmpfs, by their paths.
+func (s *state) inTmpfs(held []fds.Held) map[string]shmem.FileID {
+	private := map[string]bool{}
 	for _, h := range held {
 		if mounts.Private(h.Path) {
 			private[h.Path] = true
 		}
 	}
-	return slices.DeleteFunc(movedFiles(held, s.Numbers, s.Mounts.FileIDs(private), sb), func(f movedFile) bool { return !f.database && !f.suspected })
+	return s.Mounts.FileIDs(private)
+}
+
+func (s *state) lockedTmpfs() (devs []uint64) {
+	for _, id := range s.inTmpfs(slices.DeleteFunc(s.Descriptors.Held(s.Files), func(h fds.Held) bool { return !h.Locked })) {
+		if devnum.Drawn(id.Device) {
+			devs = append(devs, id.Device)
+		}
+	}
+	return devs
+}
+
+// RenumberedTmpfs reports whether its restore has given a sandbox's files another device number.
+func (t *Tree) RenumberedTmpfs() bool { return t.renumbered }
+
+// movedDatabases includes the suspected ones. Each tmpfs must have been filled.
+func (s *state) movedDatabases(sb *sandbox.Sandbox) []movedFile {
+	held := s.Descriptors.Held(s.Files)
+	return slices.DeleteFunc(movedFiles(held, s.Numbers, s.inTmpfs(held), sb), func(f movedFile) bool { return !f.database && !f.suspected })
 }
 
 // renumberDatabases does so in the memory, which must be loaded, and the saved registers of the processes that have them open.
 func renumberDatabases(s *state, databases []movedFile, procs map[pidns.ActorPID]*tracee.Process, src page.Source) error {
 	for _, space := range s.Memory.Spaces {
-		r := renumbering{devices: map[uint64]uint64{}, files: map[shmem.FileID]shmem.FileID{}}
-		for _, db := range databases {
-			if slices.Contains(space.Pids, db.Pid) {
-				r.devices[db.was.Device], r.files[db.was] = db.is.Device, db.is
-			}
-		}
-		if len(r.devices) == 0 {
+		held := slices.DeleteFunc(slices.Clone(databases), func(db movedFile) bool { return !slices.Contains(space.Pids, db.Pid) })
+		if len(held) == 0 {
 			continue
 		}
-		for _, p := range s.Tasks.Processes {
-			if slices.Contains(space.Pids, p.Pid) {
-				r.inRegisters(p.Threads)
-			}
+		files := map[int]sqlite.File{}
+		for _, db := range held {
+			files[db.FD] = sqlite.File{Path: db.Path, Was: db.was, Is: db.is}
 		}
-		if err := r.inMemory(procs[space.Pids[0]], writablePages(&space, src)); err != nil {
+		open, err := s.withSQLite(&space, procs[space.Pids[0]], src).Renumber(files)
+		if err != nil {
 			return fmt.Errorf("pid %d: %w", space.Pids[0], err)
+		}
+		for _, db := range held { // Something other than SQLite may hold the lock.
+			if db.database && db.Writable && db.Locked && !open[db.is] && !mounts.Private(db.Path) {
+				return db.refuse()
+			}
 		}
 	}
 	return nil
 }
 
-func writablePages(space *memory.AddressSpace, src page.Source) (writable page.Ranges) {
+func (s *state) withSQLite(space *memory.AddressSpace, member *tracee.Process, src page.Source) *sqlite.Process {
+	const vectorsAt, vectorsEnd = 160, 416
+	p := &sqlite.Process{Memory: member}
 	for _, m := range space.Mappings {
 		if m.Prot&unix.PROT_WRITE != 0 {
-			writable = writable.Append(page.Range{Start: m.Start, End: m.End})
+			p.Writable = p.Writable.Append(page.Range{Start: m.Start, End: m.End})
+		}
+		if m.Prot&unix.PROT_EXEC != 0 {
+			p.Code = p.Code.Append(page.Range{Start: m.Start, End: m.End})
 		}
 	}
-	return writable.Intersect(src.Space(space.Space).Present())
-}
-
-// A renumbering has the new numbers of devices and files by the old.
-type renumbering struct {
-	devices map[uint64]uint64
-	files   map[shmem.FileID]shmem.FileID
-}
-
-// inMemory changes each aligned pair of words with a file's device and inode, as in SQLite's unixFileId and in a struct stat.
-func (r renumbering) inMemory(p *tracee.Process, pages page.Ranges) error {
-	const pieceSize, word = 256 << 10, 8
-	var pieces []page.Range
-	for _, span := range pages {
-		for at := span.Start; at < span.End; at += pieceSize {
-			pieces = append(pieces, page.Range{Start: at, End: min(at+pieceSize+word, span.End)})
+	p.Written = p.Writable.Intersect(src.Space(space.Space).Present())
+	for _, saved := range s.Tasks.Processes {
+		if !slices.Contains(space.Pids, saved.Pid) {
+			continue
+		}
+		for _, t := range saved.Threads {
+			vectors := slices.AppendSeq([][]byte{t.Extended.Legacy[vectorsAt:vectorsEnd]}, maps.Values(t.Extended.Components))
+			p.Threads = append(p.Threads, sqlite.Thread{Regs: &t.Regs, Vectors: vectors})
 		}
 	}
-	var buffers pool.Pool[[pieceSize + word]byte]
-	return parallel.Each(pieces, 16, func(piece page.Range) error {
-		buffer := buffers.Get()
-		defer buffers.Put(buffer)
-		b := buffer[:piece.Len()]
-		if _, err := p.ReadAt(b, int64(piece.Start)); err != nil {
-			return err
-		}
-		for old := range r.devices {
-			for at := 0; at+2*word <= len(b); at += word {
-				if le.Uint64(b[at:]) != old {
-					continue
-				}
-				is, found := r.files[shmem.FileID{Device: old, Inode: le.Uint64(b[at+word:])}]
-				if !found {
-					continue
-				}
-				if _, err := p.WriteAt(amd64.Words(is.Device, is.Inode), int64(piece.Start)+int64(at)); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-}
-
-var le = binary.LittleEndian
-
-// inRegisters is for a thread that was cut as it compared or copied such a pair.
-func (r renumbering) inRegisters(threads []*task.Thread) {
-	const generalSize, vectorsAt, vectorsEnd = 15 * 8, 160, 416
-	for _, t := range threads {
-		for _, registers := range [][]byte{amd64.RegsBytes(&t.Regs)[:generalSize], t.Extended.Legacy[vectorsAt:vectorsEnd]} {
-			for word := range slices.Chunk(registers, 8) {
-				if device, ok := r.devices[le.Uint64(word)]; ok {
-					le.PutUint64(word, device)
-				}
-			}
-		}
-	}
+	return p
 }

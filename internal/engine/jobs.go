@@ -1,17 +1,12 @@
 package engine
 
-import (
-	"time"
+import "github.com/stet-run/stet/internal/engine/jobs"
 
-	"github.com/stet-run/stet/internal/engine/jobs"
-)
-
-// NextJob is [jobs.Next] for the tree whose program is that session.
-func (t *Tree) NextJob(program *Session) (_ time.Duration, pending bool, _ error) {
+// Outlook is [jobs.Look] for the tree whose program is that session.
+func (t *Tree) Outlook(program *Session) (jobs.Outlook, error) {
 	pids, err := t.config.Sandbox.Cgroup().Procs()
 	if err != nil {
-		return 0, true, err
+		return jobs.Outlook{HasJob: true}, err
 	}
-	next, pending := jobs.Next(jobs.Actor{Pids: pids, Init: t.config.Sandbox.Pid(), Program: program.pid, ClockOffset: t.describe(alone).ClockOffset})
-	return next, pending, nil
+	return jobs.Look(jobs.Actor{Pids: pids, Init: t.config.Sandbox.Pid(), Program: program.pid, ClockOffset: t.describe(alone).ClockOffset}), nil
 }

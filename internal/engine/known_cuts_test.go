@@ -9,8 +9,12 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
+// A stock program under strace keeps two users' ids, and has no right to set them again.
 func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
-	enginetest.RunC(t, "testdata/known.c", "stranger")
+	needProgram(t, "strace")
+	a := enginetest.New(t)
+	a.Start("strace", "-o", "/dev/null", "setpriv", "--ruid", "1", "--euid", "2", "sh", "-pc", "echo ready; read -r _").Expect("ready\n")
+	a.Cut()
 }
 
 // The shortest of three pauses counts, so that a busy host alone does not show it.
@@ -27,8 +31,4 @@ func TestKnownACrowdIsPausedForLong(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownAChildOfAConfinedParentWithSeveralIdsForgetsItsExec(t *testing.T) {
-	enginetest.RunC(t, "testdata/executed.c", "confined_ids")
 }

@@ -36,13 +36,18 @@ type Demand struct {
 	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
 	// Its context ends when something waits for them.
 	Turn func(context.Context) (done func())
-	// Bulk adapts the context of what is loaded in the background until then. Nil gives that half the processors.
+	// Bulk adapts the context of what is loaded in the background until then. Nil means [Gently].
 	Bulk func(context.Context) context.Context
 	// WorkingSet, if not nil, takes its place for the pages that the tree has used of late, which it needs in order to answer.
 	WorkingSet func(context.Context) context.Context
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)
+}
+
+// Gently gives a load half the processors.
+func Gently(ctx context.Context) context.Context {
+	return page.WithWidth(ctx, max(2, runtime.GOMAXPROCS(0)/2))
 }
 
 // A load is the memory that a restore has left to come in.
@@ -82,7 +87,7 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	}
 	first, gently := d.WorkingSet, d.Bulk
 	if gently == nil {
-		gently = func(ctx context.Context) context.Context { return page.WithWidth(ctx, max(2, runtime.GOMAXPROCS(0)/2)) }
+		gently = Gently
 	}
 	if first == nil {
 		first = gently

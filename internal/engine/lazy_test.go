@@ -55,6 +55,14 @@ func finishLazy(out *enginetest.Output) {
 	out.Succeed()
 }
 
+func TestAFaultBringsItsWholeBundle(t *testing.T) {
+	a, out := startLazy(t, "discard", func(s *enginetest.Slow) { stuck(s); s.Bundled.Store(true) })
+	if out.Expect("<<early>>"); a.Source.Bundles.Load() == 0 {
+		t.Error("each fault loaded only its own page")
+	}
+	a.Source.Stuck.Store(false)
+}
+
 func TestWhatIsDiscardedDuringALoadStaysZeros(t *testing.T) {
 	a, out := startLazy(t, "discard", stuck)
 	out.Expect("<<early>>")

@@ -161,6 +161,7 @@ func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, er
 		if n.mounts, err = mounts.Restore(s.Mounts, t.config.Sandbox, init, n.namespaces); err != nil {
 			return n, err
 		}
+		t.renumbered = n.mounts.Renumbered
 		for id := range n.mounts.Unshown() {
 			if s.Tasks.Nested.Get(id).Ended {
 				err = errors.Join(err, nest.InEndingPids(init, func(member *tracee.Process) error { return n.mounts.ShowPids(id, member) }))

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -197,7 +198,7 @@ func (s *Session) Wait(ctx context.Context) (int, error) {
 // It calls note just before and just after, and no cut falls between the two.
 func (s *Session) SignalGroup(sig unix.Signal, note func(sent bool) error) error {
 	return s.tree.inInit(s.tree.ctx, func(init *tracee.Process) error {
-		if isClosed(s.done) && (s.err == nil || errors.Is(s.err, errForgotten)) { // Else only the watch has ended.
+		if chans.IsClosed(s.done) && (s.err == nil || errors.Is(s.err, errForgotten)) { // Else only the watch has ended.
 			return nil
 		}
 		if err := note(false); err != nil {

@@ -138,6 +138,8 @@ type Needs struct {
 	HostInodes map[string]uint32
 	// Held lists the files that are open, for [Needs.CheckDevices].
 	Held []fds.Held
+	// LockedTmpfs has the device of each sandbox's tmpfs in which a file has a POSIX lock.
+	LockedTmpfs []uint64
 }
 
 // Later returns the needs of an actor that ran on after its cut, and was lost. Its clocks and
@@ -160,6 +162,6 @@ func Describe(state []byte) (Needs, error) {
 	s.Numbers.Copies, s.Numbers.Listings = s.Descriptors.Copies(s.Files), s.Descriptors.Listings(s.Files)
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
-		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Held: s.Descriptors.Held(s.Files),
+		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Held: s.Descriptors.Held(s.Files), LockedTmpfs: s.lockedTmpfs(),
 	}, nil
 }

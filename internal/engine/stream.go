@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -63,27 +64,18 @@ func (s *Session) ReadOutput(ctx context.Context, p []byte, deliver func(n int, 
 		return io.EOF
 	}
 	return s.read(ctx, s.done, p, func(n int, stderr bool) error {
-		if isClosed(s.done) {
+		if chans.IsClosed(s.done) {
 			s.late.Add(int64(n))
 		}
 		return deliver(n, stderr)
 	})
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
 // read reads once from an output, and calls deliver before any pause can begin. It gives
 // io.EOF when the outputs have ended, or are empty after until is closed.
 func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, deliver func(n int, stderr bool) error) error {
 	for {
-		last := isClosed(until)
+		last := chans.IsClosed(until)
 		outputs := []*os.File{s.stdout, s.stderr}
 		if s.turn.Add(1)%2 == 0 { // Neither output may starve the other.
 			outputs[0], outputs[1] = outputs[1], outputs[0]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/policy"
@@ -24,7 +25,7 @@ const (
 // shutStreams keeps the worker from the tree's streams, unless it fails. Precondition: the caller has the token.
 func (t *Tree) shutStreams(ctx context.Context) error {
 	empty := t.streams.shut()
-	if isClosed(empty) {
+	if chans.IsClosed(empty) {
 		return nil
 	}
 	for began, wait := time.Now(), stuckAfter; ; wait *= 2 {

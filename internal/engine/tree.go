@@ -98,6 +98,8 @@ type Tree struct {
 	sessions map[string]*Session
 	draining map[*Session]slot             // Those that have been retired, and whose outputs are still read.
 	alarms   map[pidns.HostPID]*time.Timer // By the host's id of the thread.
+
+	renumbered bool // See RenumberedTmpfs.
 }
 
 // Prepare does ahead what the first Attach in a process would otherwise wait for.

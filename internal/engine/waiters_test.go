@@ -46,7 +46,7 @@ func TestAConfinedChildRemembersItsExec(t *testing.T) {
 	if err := engine.CanLandlock(); err != nil {
 		t.Skip(err)
 	}
-	runStories(t, "testdata/executed.c", "confined", "landlocked")
+	runStories(t, "testdata/executed.c", "confined", "landlocked", "own_network", "own_pids")
 }
 
 func TestAShutdownEndsTheRestOfAWrite(t *testing.T) {

@@ -209,7 +209,7 @@ func BenchmarkScattered(b *testing.B) {
 		space := a.opened().Space("m")
 		for name, want := range map[string]func() page.Ranges{
 			"all":   page.All,
-			"fault": func() page.Ranges { return space.(page.Bundled).Together(span(random.Uint64N(size/page.Size), 1)) },
+			"fault": func() page.Ranges { return space.Together(span(random.Uint64N(size/page.Size), 1)) },
 		} {
 			b.Run(fmt.Sprint("patches=", patchable > 0, "/", name), func(b *testing.B) {
 				requests.Store(0)

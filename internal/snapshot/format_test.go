@@ -244,7 +244,7 @@ func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 	a.save(t)
 	rewritten := span(3, 1).Union(span(100, 2))
 	for first, want := range map[uint64]page.Ranges{3: rewritten, 4: span(0, format.FramePages).Subtract(rewritten), 500: span(500, 1)} {
-		if got := a.opened().Space("m").(page.Bundled).Together(span(first, 1)); !slices.Equal(got, want) {
+		if got := a.opened().Space("m").Together(span(first, 1)); !slices.Equal(got, want) {
 			t.Errorf("with page %d come %v, want %v", first, got, want)
 		}
 	}

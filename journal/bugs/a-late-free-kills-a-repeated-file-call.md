@@ -1,6 +1,6 @@
 # The end of a file call killed the script of its repetition
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** a worker was stopped as the answer to a `RemoveFile` of 15,000 files arrived, and the call was repeated with its request id. In one of six rounds the repetition got `not_found`, the next "failed with code 137", and the directory stayed.
 

@@ -15,6 +15,7 @@ A program of 25 lines answered its own notifications as fast as it could. It mad
 | Both | 224 for 1,144 |
 | A second filter with a listener, for sandboxes alone | `EBUSY` while the first listener is open |
 | A second filter that notifies, in the hope that the first one's listener hears it | `ENOSYS` |
+| A BPF program at the entry of `signal_setup_done`, which would set the new frame of such a call back to its start | The test machine refuses even an empty program of that kind (`EPERM`), so it was not written |
 
 ## Reasoned only
 
@@ -31,3 +32,28 @@ A filter sees only the call, its arguments and its address, and glibc's and bubb
 
 **Left to try.** Start an actor with a filter that notifies for `CLONE_NEWNET` and not for netlink, and at the first such call rebuild it on the same worker with today's filter. Plain actors would then never wait.
 It needs a move to the same worker, which does not exist, and the first sandbox would take as long as a move. Actors with sandboxes would keep the fault.
+
+On a host that loads it, the program at `signal_setup_done` would serve every actor and cost only signals. Init would have to hold its link through a worker's restart.
+The worker would also have to keep a sandbox's socket for the repeated call, or a fast timer would interrupt each attempt to make one.
+
+## A second filter without a listener
+
+By another model. The actor's filter would let the call pass, and a process that enters a network of its own would get a second one. Each way was run in a wrapper of a few lines, outside the engine.
+
+| The second filter answers | `bwrap --unshare-net`, Python's `if_nameindex` and Node's `networkInterfaces` |
+|---|---|
+| An error | All three fail. Bubblewrap does not start |
+| `SECCOMP_RET_TRAP` | All three are killed, as no handler outlasts an exec |
+| `SECCOMP_RET_TRACE` | All three fail, unless something traces every process of the sandbox for good |
+
+So the first filter must itself tell a sandbox's call from a plain one, and there is a way: by its address. The personality `ADDR_COMPAT_LAYOUT` outlasts forks and execs, and puts libraries low.
+The first filter then notifies only for calls from below 112 TiB. A sandbox gets that personality, and a second filter that refuses the call from above, so safety does not rest on the layout.
+
+| 20,000 sockets under a timer of 1 kHz | Notified | Failed |
+|---|---|---|
+| Today's filter | 19,949 | 69 |
+| By address, a plain process | 0 | **0** |
+| By address, in a sandbox | 19,928 | 82 |
+
+**Not adopted, as it breaks programs in sandboxes that work today.** Node and AddressSanitizer ran there, but ThreadSanitizer died at its start, and under `setarch -R` the call always failed.
+The program that makes the sandbox also has its library high already, so its `socket` would need a detour. The child of a `clone` must be caught before it runs, and `setns` too. Static programs that are linked low would still wait.

@@ -13,4 +13,31 @@ The first test began with a timeout as the cause of the wake, which is how the s
 
 **Cost,** not measured: four more system calls for each send queue that is read, and another attempt for some pauses of over 90 ms.
 
-The shield's margin is still one of time. If the worker stands still for 30 ms under a shield, a timeout can pass there.
+## No margin of time
+
+The second fix left a margin: if the worker stood still for 30 ms under a shield, a timeout could pass there. `TestNoSleeperSeesWhatAStalledErrandHasTaken` showed that with an errand that stalls. It showed the same for an `ITIMER_REAL`, which the margin did not even look at.
+
+| Option | Verdict |
+|---|---|
+| A margin of minutes | It spares most pools of threads, but safety would still rest on a clock. Only reasoned about |
+| Stop the timed sleepers as the shield is raised | With thousands that tick, some wake while the others are being stopped, and spoil each attempt. Only reasoned about |
+| **Refuse the shield beside any timeout or alarm, and stop those threads from the start of the next attempt** | Built. The policy does so until 16 cuts in a row have wanted no shield, so a queue that stays costs one more attempt, once |
+
+Every canonical terminal wanted a shield, since only a read shows the line that is being typed. The kernel's memory shows that there is none, so an empty terminal now wants no shield.
+A sleeper that is stopped for a call had a like margin, for whether it might have woken on the way. Its timeout is now compared with the time after its stop.
+
+**Cost.** Python threads in long sleeps, on four cores of a machine with a load of about 200. A cell has the median and the worst of 30 pauses, in ms.
+
+| | 20 threads, before | after | 2,000 threads, before | after |
+|---|---|---|---|---|
+| No terminal | 2.3 (6) | 2.1 (6) | 20 (36) | 20 (37) |
+| An empty terminal | 6.0 (9) | 2.0 (15) | 23 (30) | 20 (44) |
+| A terminal with an unread key | 5.1 (16) | 6.6 (29) | 21 (48) | **148 (238)** |
+
+The last passes 100 ms, and is in the known issues. Copying more queues from the kernel's memory would spare it the shield.
+
+A signal that an operator sends from the host still wakes a sleeper under a shield, as the first test does.
+
+**Attempt to break it, by a model that had not written the fix: it held.** On a local cluster, 200 threads slept for 0.3 to 4.3 s at a time. After each sleep they polled a Unix socket with a descriptor in flight, a UDP socket and a terminal, all with unread data.
+None found a queue empty in 60 checkpoints and three moves. No checkpoint failed, and the longest pause was 87 ms, at a load of about 200. A second terminal held only half a line, which looks empty to a poll, and kept it. The worker was not stalled in that run.
+By reading, the keeper's two changed tests are as strict: the typed key only makes them reach the keeper as before, and no check has changed.

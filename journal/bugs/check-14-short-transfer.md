@@ -59,3 +59,13 @@ The last row is a known issue: `TestKnownAnIgnoredSignalFromTheHostFailsAWaitBes
 
 A third model reasoned about two more ways, and built neither. To wait until all children have stopped, and then stop the parents before the leader, leaves a child that is forked and ends in between; that is commoner than a signal from the host.
 `PTRACE_ATTACH` attaches and interrupts in one call, so it has next to no such moment. But its `SIGSTOP` discards a pending `SIGCONT`, and the thread would have to be parked and seized again for all that follows.
+
+A fourth model tried the second way in a program of 30 lines. A leader in `epoll_wait` had a sibling that kept taking signals, under a stream of `SIGWINCH`, on a host at a load of 300.
+
+| Stop | Waits that failed, of 3,000 |
+|---|---|
+| Seize, sleep 50 µs, interrupt | 695 |
+| Seize and interrupt at once | 171 |
+| `PTRACE_ATTACH` | 108 |
+
+So that does not close it either; where those 108 slipped through was not found. It also lost the pending `SIGCONT`, and left the program stopped when its tracer ended just after the call.

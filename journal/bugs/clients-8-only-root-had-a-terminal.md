@@ -1,6 +1,6 @@
 # clients-8: only root could have a terminal
 
-**Found by** an independent tester of the clients. It came with this round's bound on terminals; 3e6ac60 does not have it.
+**Found by** an independent tester of the clients. It came with the bound on terminals; 3e6ac60 does not have it.
 
 **How it showed.** `exec -t -u nobody` failed with "operation not permitted", as did a program's own `chown` of a terminal.
 

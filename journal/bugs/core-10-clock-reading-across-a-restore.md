@@ -85,3 +85,23 @@ A generation that 235eed42 has saved has no list, and so is as before until thos
 **Test.** `TestAClockReadingOfAnUnknownFormIsFinishedOnAnotherStack` now also loads on demand, as the known test did. No 6.12 was booted.
 
 **Judged by a model that had not written the fix.** With the list taken out of a cut, as 235eed42 would have saved it, the clock went back in 3 of 3 runs. That is a wrong answer, so the row is back for such generations.
+
+## Generations of version 4
+
+**Open:** `TestKnownAClockReadingThatThePreviousReleaseSavedMixesTwoHosts`. To load such a generation at once made that test pass in 3 of 3 runs, and fixes nothing. The test had only taken out the list, but 235eed42 saves no offsets either, so no stand-in is ever made for it.
+Without both, a stopped job and a handler on its own stack each read a wrong time in 3 of 3 runs, with nothing loaded on demand. The test and the row now say so. That release's own restores do the same.
+
+The reading is the old host's time, in registers that differ with the build, plus an offset that was not saved. So its true value is lost. Any time up to the restore would do in its place, but to give one means finding those registers.
+That takes an emulator for the rest of the function, or a matcher for each build. Neither was built.
+
+**To start the call again, or to replace its result at the return,** was tried by a fourth model. Both need the call's arguments. A program stepped through a reading in a time namespace on Linux 7.3, and looked for them in the registers.
+
+| Clock | Instructions | With the result's address in some register | With the clock's number | Either at the return |
+|---|---|---|---|---|
+| `CLOCK_MONOTONIC_COARSE` | 65 | 60 | 21 | No |
+| `CLOCK_BOOTTIME` | 116 | 111 | 109 | No |
+
+No register held either throughout, so both ways need to know the build after all.
+
+**Left to try,** and only reasoned about: step a fork through the rest of the call, under a stand-in whose offsets are marks. The marked register shows the old host's time, and with the cut's that gives an offset that is large enough.
+But frames are found only by loading everything first. So every generation of version 4 on such a kernel would lose its load on demand, and a stale frame from an earlier host would give a wrong offset.

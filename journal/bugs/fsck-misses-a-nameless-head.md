@@ -1,6 +1,6 @@
 # `fsck` passed over an actor whose head is damaged
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** after the controllers had rebuilt their index, an actor whose head is corrupt was in neither `ls` nor `fsck`, which exited with 0.
 

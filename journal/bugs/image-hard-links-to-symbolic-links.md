@@ -1,6 +1,6 @@
 # An image's hard links to a symbolic link became separate links
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** in the actor, each name had a link count of 1. Both led to the right target.
 

@@ -1,6 +1,6 @@
 # An interrupted `node rm` left a store node's bundle valid
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** `node rm` of a dead store node was interrupted. The store finished the removal, nothing was revoked, and a second `node rm` said "no node is named".
 

@@ -1,12 +1,29 @@
 # inventory E1: some ordinary states are refused
 
-**Open.** An actor in such a state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../../docs/fidelity.md#refused-by-name). Each needs a capture and a restore of its own. Only those below were attempted.
+**Open:** `TestKnownSomeOrdinaryStatesAreNotSaved`. An actor in a refused state runs on unsaved and cannot be moved. The error names the state, and the manual [lists them](../../docs/fidelity.md#refused-by-name). The sections below are those that ordinary programs reached, and that are now saved or unavailable.
 
-**Test.** `TestKnownSomeOrdinaryStatesAreNotSaved` shows one:
+## The one that stays refused
 
 - A traced thread whose real, effective and saved ids differ, and that lacks the capabilities to set them. The kernel lets no debugger without `CAP_SYS_PTRACE` attach to it, and once it had made them the same it could never have the others again.
 
 A second tester, a model, read that case again and built nothing. `PTRACE_TRACEME` makes no check of ids, so it could give such a thread back where the debugger is its parent and has not seized it. That leaves out `strace`, and every further thread and child.
+
+It cannot be made unavailable either: a program that is refused a change of user ends, and does not fall back.
+
+**Who gets there.** `su`, `runuser`, `chroot --userspec`, `setpriv` and Python's `subprocess` set all three ids. A set-id program gains none under a debugger without `CAP_SYS_PTRACE`, unless the process that executes it has `CAP_SETUID` (`security/commoncap.c`).
+`TestTracedProgramsThatChangeTheirUserAreSaved` moves all of those under `strace -f`.
+
+The guess that no stock program gets there was wrong. `setpriv` keeps its capabilities until it executes, so the test's first version, in which it ran the set-id shells itself, was refused. With `env` in between it is saved.
+So it takes a debugger, such a launcher and a set-id program that does not give root, or a program that keeps two users by its own calls. The manual names it.
+`TestATracedProcessThatKeepsTwoUsersAndNoCapabilityIsRefused` checks that the refusal has its name, the process is unharmed, and it is saved once its ids agree.
+
+**The row was removed for that, and is back.** A model that had not made the change checked it. The two new tests are sound, but they expect the refusal that the known test called a fault, and nothing proves that it must stay.
+`PTRACE_TRACEME` could restore the very program of that test, as said above. The row also stood for every other refused state, and rarity is no proof. On a local cluster each of these left its actor unsaved:
+
+- `strace setpriv --ruid 1 --euid 2 sleep 100`, which the known test now follows.
+- `strace -f setpriv --reuid 1000 --regid 1000 --clear-groups ssh-agent -D`.
+- gdb at its prompt after `catch fork` has fired, which lasts as long as its user waits.
+- A TCP socket that is connected to itself.
 
 ## Unread status in packet mode
 

@@ -137,3 +137,84 @@ That alone does not close the hole, since joined mappings beside 30,000 others b
 | **Keep the extra copies shared with a stopped holder process** | Then the kernel charges each write as it did before, and a dropped page frees nothing, so the addition cannot be spent between cuts. The actor pays for one copy until no process has any, which the holder's pagemap shows exactly. That answers the third look's objections |
 
 The last is the next to try, together with the first. The holder must outlive a worker, be hidden from cuts, and be emptied before the kernel kills for memory, since the last writer of a page is charged for one more than it was.
+
+## Discarding and trimming
+
+Commit b9cca6c9 made two changes to narrow the hole, in the belief that neither could kill an actor that would have lived without the restore. [Both were reverted](#why-both-were-reverted). This section describes them as they were built.
+
+### Freed pages bring no addition
+
+They were the only way to a large one that ordinary programs take. Now each fork is made to discard them with `MADV_DONTNEED`, 64 MiB in each brief stop, and the kernel drops the last holder's as before (`memory/freed_forks.go`). The pause does the same for what has been freed and forked since, or is given up.
+A page is discarded by the kernel's own rule: its flags say anonymous and neither dirty nor backed by swap, and the process's entry is clean. The entry is read before and after the flags, while no thread can run. Only shared pages are touched, which nothing can have pinned.
+
+A protected entry keeps its dirtiness in bit 58, and not in the processor's bit 6. A build that looked only at bit 6 lost written pages in four of the five stories of `TestForksKeepTheFreedPagesThatTheyHaveWrittenAgain`.
+A build that discards at every cut, however few the pages, passed eight seeds of the generator's random calls and families (from 2000000), with 1,096 batches of discards.
+
+Python with 256 MiB freed, on four cores of a machine with a load of about 200, in two runs of twelve cuts:
+
+| | Before | After |
+|---|---|---|
+| 16 idle forks: first cut | 4.0 and 4.3 s | 1.9 and 2.4 s |
+| its longest pause | 71 and 83 ms | 20 and **115** ms |
+| Freeing it all anew for each fork: median pause | 11 and 14 ms | 24 and 32 ms |
+| Added by a move, in either | 248 to 256 MiB | 0 |
+
+A first version discarded only after the rounds, with one goroutine, and that first cut took 13 s.
+One move of the second program took 181 s. Its cut and its restore each had 60 s at most, and 66 further moves took under 2 s each. The cause was not found.
+In fourteen more runs the first cut took 3.0 s at most, and the longest pauses were 112 and 103 ms.
+
+### An addition for copies ends with them
+
+The third look objected that Stet knows only which pages *may* have been written. But it need not track them. If k processes still have a page that they once shared, they have k equal frames. So the private frames less their different contents are never fewer than the waste that is left, whatever has forked or moved, and a restarted worker can count them anew.
+
+An actor with an addition of over 16 MiB has its use read once a second (`addition.go`). While that is beyond its plain limit, its pages are hashed as it runs, for a twentieth of the time at most. If the copies do not explain the use, it is stopped for an exact count, which took 100 to 126 ms for 100 MiB, and the addition falls to that.
+Cgroup v2 then kills by itself; that was not run. Version 1 refuses the limit, so the worker kills by `oom_score`, and reports it as a kill for memory. `TestAnAdditionThatIsSpentOnOtherPagesIsTakenBack` has both of the actors that [the first attempt](#taking-the-addition-back) let through, and `TestAnActorKeepsTheAdditionWhileItHasTheCopies` an innocent one.
+On a local cluster an innocent family kept 172 MiB under a limit of 136 through two moves. Once it had ended its forks and held 160 MiB of other data, that process was killed within 12 s, and `events` named it.
+
+A generation of version 4, or from a host without BTF, may have its addition for freed pages, which are no copies. So only one that says `ForCopies` is trimmed.
+
+### What is left
+
+| | Why |
+|---|---|
+| The copies themselves take a tenant beyond its quota | Whoever arranges them cannot be told from an innocent family. To refuse them leaves that one unsaved, or unrestorable |
+| The addition can be spent until the next look. The known test now does that, with joined mappings | Only the holder process would have the kernel charge it at once. It was not built |
+| An actor that no stop can hold, as in a refused state under a debugger, is not trimmed | A count while it runs can miss copies that move, and would then kill an innocent one |
+
+## Why both were reverted
+
+An independent tester found that b9cca6c9 killed innocent actors and could lose data. The code, the known issue and the tests that it changed are again as they were before it.
+
+**Pages freed after a fork got no addition.** A page counted as freed only if every holder's entry was clean. When a parent frees pages after a fork, the child's entries are dirty, so the pages were neither discarded nor made up for.
+The kernel can take them once that child has ended, but their restored copies are ordinary pages.
+
+| Program | With b9cca6c9 | Reverted |
+|---|---|---|
+| `TestPagesFreedAfterAForkStillMakeRoom`, without a move | Lives in 6 of 6 | Lives in 24 of 24 |
+| The same, with two moves | **Killed in 6 of 6** | Lives in 24 of 24 |
+| Redis on a local cluster, without a restore | The command lives in 1 of 1 | Lives in 2 of 2 |
+| The same, with two moves, a host's death, or a move and a worker's restart | **Killed in 3 of 3** | Lives in 6 of 6 |
+
+Redis had 200 MiB, and jemalloc was set to keep its freed pages (`muzzy_decay_ms:-1`). It deleted 100 MB of keys during a `BGSAVE`. After the restore the saving child was ended, and a command filled 110 MiB. No key changed in any run.
+
+**The discards outlived their tracer.** Injected calls run to their end if the ptrace server is killed, and the kernel lets the other threads go at once. What those then wrote to a freed page was discarded.
+A program with four threads freed 56 MiB and forked. When its first page read as zero, it wrote 224 of the others, and checked them 0.3 s later. The server was killed as soon as that first page had left the pagemap.
+**In 19 of 20 runs, 47 to 207 of the writes were lost,** and the checkpoint reported no error. Without the kill, none was lost in 20. That experiment is not in the suite, which now has no discard for it to interrupt.
+By the code, a worker's death alone was safe, as the server then holds all threads until the calls end. `MADV_PAGEOUT` has no such window, because the kernel judges a page as it unmaps it.
+
+**Options.**
+
+| Option | Finding |
+|---|---|
+| Discard only in processes with one thread | It would close that window, except for writes by another process. Not built |
+| Discard each clean entry, whatever the other holders have | It would cure the test's `once`. In `again` the pages were freed and rewritten before the fork, so freeing them anew changes none of the kernel's counts. To be sure of seeing that, every pause would have to read the page tables, at about 250 ms a GiB |
+| Give an addition for the pages that are kept | It is safe. But those are no copies, so it cannot be trimmed, and any actor gets it with one more `memset` |
+| Keep only the trim | No innocent kill was found, and its argument about equal pages holds by reading. But without the discards, one `madvise` and a fork exempt any actor. It would still stop an actor and its checkpoints for about a second a GiB, and its kill under cgroup v2 has never been run |
+| **Revert both** | The known issue is as wide as it was, and nothing is lost or killed |
+
+**Wrong guesses.** `stet update` might have lowered a limit into the addition just before a trim, but it refused that. Older kernels show no flags for the tails of a huge page, but the rewrite that cured this is remembered to be in Linux 6.10, before the oldest that a worker accepts.
+Bit 58 is the kernel's saved dirty bit, as the author had found.
+
+**Tests.** `TestForksKeepTheFreedPagesThatTheyHaveWrittenAgain` stays, without its two checks that pages were discarded. Its `lent` story also relied on that, so a freed page may now hold its last byte or zero, as `MADV_FREE` promises.
+
+A second reader agrees. The two checks were of the reverted feature alone. A page that was written after it was last freed must still hold its byte, and `lent` now allows only what the kernel does without a checkpoint.

@@ -47,3 +47,6 @@ A read into no memory, as the cut uses, did not work: it leaves the position at 
 
 **The split word stays open.** Two more ways were reasoned about. A memfd with the old rest, which the next cut exchanges for the real file, is stale for a rewind until then, and that exchange would have to reach epoll sets and descriptors in flight.
 A cut could wait a moment for a reader that has moved since the last one. That would spare active readers, who are the only ones that use the rest, but costs another pause each time and closes nothing.
+
+Another model reasoned about one more, and built nothing. The old text could be served through FUSE only until its reader first rewinds, when the worker would stop the holders, put the real file in its place and restart that read.
+Nothing would be stale then, and only a description with a split word would pay. It still needs that exchange, in the middle of a read, and a cut that can save such a description.

@@ -75,3 +75,53 @@ Where no orphan could get that place, as under a second thread, the child uses `
 **`SIGIO` for a line with an unusual end.** The quiet copy refused every such line, since its refill takes a byte more. That matters only if the input is nearly full, so it now counts. `TestKinds/signalled` has such a line; a program like it got the signal before. With 3,600 bytes of such lines the cut is refused by name, as the manual says. By reading, so is full input with suspended output.
 
 **Judged by a model that had not written the fix.** A confined parent with several ids still gets a wrong answer from `setpgid`, so the row is back, with `TestKnownAChildOfAConfinedParentWithSeveralIdsForgetsItsExec`. That takes a new user and pid namespace: under Landlock or a user namespace alone the answer was right.
+
+## The exec of a process with several ids, or with pages that it must inherit
+
+**Ids.** An exec leaves the real id, and makes the saved one and that for files the effective one. An id that the user namespace maps can be set again at any time, so only the others matter.
+A process now joins its user namespace with an unmapped id in the place of each mapped one, and takes its own at the end. It has one id meanwhile, so its children can exec and lose nothing.
+
+| Tried | Outcome |
+|---|---|
+| Keep the group for files through the exec | Five of six stories failed their restore. The kernel drops ambient capabilities if the effective group is none of the process's groups |
+| Level the ids for files too | Not built: a restore would open files as another user |
+| `setregid(-1, -1)` before the exec, which resets that group, and all mapped ids again after it | Kept |
+
+**Pages.** The case that had no program is an orphaned fork which has entered namespaces of its own. The child's family now gets one copy of what it would have inherited, and the limit rises by that as for other copies.
+That changes no order of forks, and no plan in which nothing was inherited. If the copies would pass twice the limit, the pages are shared as before, so whatever could be restored still can.
+
+**Two cases were taken for impossible,** wrongly as the next section shows, and the manual describes both. In each the process is restored as a fork, since to refuse the cut would leave it unsaved for the sake of an error that shells ignore.
+
+1. *No room for the copy.* Only an exec clears `PF_FORKNOEXEC`, and it leaves an empty address space. Only a fork shares private pages, so afterwards the child shares them only with what is forked from it. A holder that cannot be forked from it therefore needs a copy, and the limit forbids that.
+   This takes the planner's forks as given: it never forks an orphan from a process in other namespaces, although the program did.
+2. *Real and effective ids that differ and both lack a mapping, before Linux 6.17.* No call can name either id, so they cannot be made one and put back. Until its commit 337490f0007f the kernel took such an exec for a set-id one, and cleared the ambient capabilities.
+   The process is not its namespace's root, and a memfd grants none, so it would lack those that the rest of a restore needs. Nor can it always exec before it enters: if its parent is a pid namespace's init and leads a session, every member of that session is born inside.
+
+**Tests.** `TestAChildOfAConfinedParentWithSeveralIdsRemembersItsExec` has the former known test and six more arrangements, and `TestAConfinedChildRemembersItsExec/own_network` has the orphan. All eight failed without the fix.
+`TestAFreshFamilyGetsOneCopyIfThereIsRoom` and `TestAnOldKernelRestoresAChildWithTwoUnmappedIdsAsAFork` show the two that stay. No kernel before 6.17 was booted.
+
+## Copies that were not needed, and two proofs that do not hold
+
+By a model that had not written the above, on a local cluster.
+
+**Ids held.** `setpgid` stayed refused through three moves and a suspension, under `bwrap --unshare-all --uid 7 --gid 8` of another user, and under `unshare -Upf` with two unmapped groups. Bubblewrap does not start if its own real and effective ids differ.
+
+**The copies broke two things,** both by doubling an actor's memory.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Python with 440 MiB left a daemon in a new user and network namespace. Under a limit of 512 MiB, a move took it from 453 MiB to 895 | The planner forked an orphan only from a process in the very same namespaces | A process in the actor's own namespaces may fork any orphan of its pid namespace, which joins the others as a child would. It stays at 453 MiB |
+| A child with 24 MiB and three daemons went from about 40 MiB to 68, also with no namespace at all | The order that forks orphans from the child was dropped if it wasted a single page more. That had been right while the other choice cost no memory | It is also taken if it spares 256 KiB, with the copies counted, and fits the limit |
+
+Of 24 seeded families, with random sessions, subreapers, threads, ids and namespaces, 10 were still copied after the first fix and 5 after both. Those five have a daemon in a pid namespace of its own. Every process kept its bytes, ids and place.
+`TestAnOrphanInNamespacesOfItsOwnStaysShared` and `TestOnePageIsCopiedSoonerThanAllOfAFreshFamilys` failed before. The story `own_pids` now covers the copy.
+
+**The first proof does not hold.** The program forked that holder from the child, so an order without copies exists. The planner merely lacks it for an orphan in another pid namespace, or of a process in a sandbox.
+`TestKnownAChildWithoutRoomForACopyForgetsItsExec` gets there with two such orphans and two moves. Left to try: let the go-between of `route.go` start from a foster.
+
+**Nor does the second.** Ambient capabilities are not the only ones that outlast an exec. A process with the unmapped real and effective ids 1 and 2 executed a file with `security.capability`, and had both ids and every capability, none of them ambient. With a plain file it had none.
+That ran on Linux 7.3. By reading, `cap_bprm_creds_from_file` before 6.17 does the same unless `no_new_privs` is set. It needs a copy of init on a mount of the process's own namespace that no program can reach, and that its Landlock rules allow.
+It was not built, as no such kernel was at hand to check it on. `TestKnownAnOldKernelForgetsTheExecOfAChildWithTwoUnmappedIds` shows the case, and the row is back for both.
+
+**Another reader of the two fixes for copies** moved Python twice, with 64 MiB and four orphans, in five arrangements: plain, under `unshare -Urn` and under `bwrap --unshare-all`. Each process kept its bytes, ids, parent, session and host name, and `setpgid` stayed refused.
+The actor stayed at 80 MiB, except where a sandboxed process had orphans in a sandbox within its own. There it took 147 MiB after either move, which is the case that the manual names.

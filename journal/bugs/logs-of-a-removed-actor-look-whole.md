@@ -1,6 +1,6 @@
 # `logs` succeeded with part of the output of an actor that was removed meanwhile
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** a read without `-f` that had to look for the actor a second time, and found it removed, ended without an error. A plain `rm` under a slow reader of a running actor's 15 MB gave all of it.
 

@@ -1,6 +1,6 @@
 # `node rm` waited for ever for a store node that was wiped meanwhile
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** with four store nodes, one was killed 0.4 s into its removal and started with an empty directory. It was `ready` at once, and `node rm` still waited a minute later.
 

@@ -1,6 +1,6 @@
 # `node scrub` did not count missing files
 
-An independent tester gave the lead.
+An independent tester suspected it.
 
 **Showed:** a scrub of a node whose blob file had been deleted said 0. It did repair the blob.
 

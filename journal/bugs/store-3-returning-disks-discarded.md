@@ -18,3 +18,5 @@ So does the checker's new story `store-disks-return`, played twice.
 **Attempt to break it.** A second look started three and five nodes in turn on empty directories, 0 to 4 s apart and unable to store blobs, and then in turn on their disks. At 4 s every disk had been replaced, and the store stopped for good on the way back:
 the first disk to return knew none of the members, all refused its pings, and so it never learned that it had to rejoin. A node whose ping is refused now takes a newer roster of its store from that address.
 `TestADiskReturnsAfterAllItsPeersWereReplaced` fails without that. By reading, replaced disks that all return at once still need `node recover`, or the directories that replaced them.
+
+**The story left `mark` behind.** On twelve nodes it stopped the store. It had moved only `meta/` and `data/` away, so the empty nodes made new marks, and the disks that returned rightly counted as copies. A volume takes its mark along, and the story now does too. It passes on twelve nodes and on three.

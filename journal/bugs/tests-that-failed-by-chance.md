@@ -133,9 +133,16 @@ So we infer that its start outlasted the second that was left of its lease, afte
 ## A mount that was busy after a restore
 
 Both cases of `TestMounts/pinned` once got `EBUSY` from `umount`, in the same second. A restore waited for the worker's forks after it had closed its copies of descriptors, but closed its handles of files and mounts later still.
-A fork in between kept those until it executed. With a fork put there on purpose, and frozen for 0.7 s, 7 of 8 runs failed so. The wait now comes last, and 8 of 8 passed. No committed test forces that fork.
+A fork in between kept those until it executed. With a fork put there on purpose, and frozen for 0.7 s, 7 of 8 runs failed so. The wait now comes last, and 8 of 8 passed. `TestARestoreWaitsForForksAfterItHasClosedTheActorsFiles` holds the lock of forks, and fails on the earlier order.
 
 ## A change of key that was complete too soon
 
 `TestAnActorUnderADeletedKeyComesBackWithThatKey` once found its actor under the old key after a new leader had called the change complete. The last leader had known better, but only in memory.
-That is an open bug, with a known test. `Keys.step` should store the choice as incomplete before it goes over the heads. The usual test now resumes the actor first, so it no longer covers that.
+A leader now stores the choice as incomplete before it goes over the heads, and the test has its first order again. Reading the code showed two more ways to forget:
+
+| Way | Fix |
+|---|---|
+| A leader that rebuilds the index reads such a head, and dies in the 200 ms before it stores that. Its successor has the record, and reads no head. | A term that begins without a whole index stores the choice as incomplete before it calls the index whole. That costs one more pass over the heads. |
+| A head is found under another key after a pass has gone by it, and the pass's end clears the finding. | Findings are cleared as a pass begins. No test forces this one. |
+
+Heads go back only with a recovery of the store, which has them all checked again, or with a backup, which takes the choice back too. One that is put back by hand is unknown until it is read.

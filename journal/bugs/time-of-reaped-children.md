@@ -61,6 +61,13 @@ Four more cases of the test cover these. One is the former known test.
 **Open:** a wait that begins after the restore by an instruction of the program's own. `TestKnownAnotherWaitForgetsAChildsTime` now makes one, with its number in a variable. Only the kernel sees every such call.
 A seccomp listener could stop the thread and move it into the routine. But the filter is the whole actor's, so each `wait4` for a usage, which Go always asks for, would wait for the worker and [could fail with `EINTR`](a-signal-fails-a-netlink-socket.md). That is worse than the fault.
 
+System call user dispatch, for the program's own code alone, was then tried in a program of 20 lines. It did add the past to such a wait. But each of those calls took 2,718 ns in place of 144, and the first one with all signals blocked killed the program.
+Runtimes that make their own calls block signals around each fork, so it was dropped.
+
+A fourth model tried to watch the child instead, in a program of 15 lines. Nobody can reap a traced zombie before its tracer has. So the tracer first seizes the parent, follows its calls up to the one that reaps the child, and adds the past to that result.
+That was right for a wait that began before the exit and for one after it, and needs no knowledge of the parent's code. But a traced process is woken by signals that it ignores: in both runs the child's `epoll_wait` failed at a `SIGCHLD`.
+Every restored child would be traced for life, and would have to be handed to each pause and to any debugger. It was dropped.
+
 ## What these fixes add to a pause and a restore
 
 Two local clusters took turns on 8 shared cores: 235eed42, and main with all the fixes of clocks and whatever else had landed. These are medians of 21 checkpoints and of 9 resumptions.

@@ -1,6 +1,6 @@
 # Two nodes of one name
 
-An independent tester gave the lead. Both cases need an operator to issue a name that is in use, which `stet issue` allows so that a machine can be replaced.
+An independent tester suspected it. Both cases need an operator to issue a name that is in use, which `stet issue` allows so that a machine can be replaced.
 
 ## A second worker
 

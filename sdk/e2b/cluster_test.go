@@ -40,7 +40,7 @@ func check(t *testing.T, err error) {
 
 func newUser(t *testing.T, c *localtest.Cluster, tenant string) user {
 	var token struct{ Env map[string]string }
-	c.JSON(&token, "token", "create", "--tenant", tenant, "--e2b")
+	c.In(t).JSON(&token, "token", "create", "--tenant", tenant, "--e2b")
 	if !regexp.MustCompile(`^e2b_[0-9a-f]+$`).MatchString(token.Env["E2B_API_KEY"]) {
 		t.Fatal("some of the packages would refuse the key's form")
 	}

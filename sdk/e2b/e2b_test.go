@@ -6,13 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 
 	pb "github.com/stet-run/stet/api/e2b"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 func TestProtocol(t *testing.T) {
@@ -20,11 +23,12 @@ func TestProtocol(t *testing.T) {
 	t.Run("together", func(t *testing.T) {
 		for tenant, test := range map[string]func(*localtest.Cluster, user){
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
+			"lent": testGatewayLendsNoRights,
 		} {
-			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c, newUser(t, c, tenant)) })
+			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
 	})
-	t.Run("failover", func(t *testing.T) { testFailover(c, newUser(t, c, "failover")) })
+	t.Run("failover", func(t *testing.T) { testFailover(c.In(t), newUser(t, c, "failover")) })
 }
 
 func (u user) send(p process, text string) {
@@ -134,16 +138,38 @@ func testAccess(c *localtest.Cluster, u user) {
 	stranger.want("POST "+strings.TrimSuffix(u.env["E2B_API_URL"], "/e2b")+"/stet.v1.StetService/List", "{}", 401, "")
 
 	sum := sha256.Sum256([]byte("note:read::" + u.box.AccessToken))
-	signed := "http://49983-{id}." + u.box.Domain + "/files?signature=" + url.QueryEscape("v1_"+base64.RawStdEncoding.EncodeToString(sum[:]))
-	stranger.box.AccessToken, stranger.header = "", map[string]string{"X-Forwarded-Proto": "https"}
-	stranger.want("GET "+signed+"&path=note", "", 200, "secret")
-	stranger.want("GET "+signed+"&path=/etc/passwd", "", 401, "invalid signature")
-	stranger.want("POST "+signed+"&path=note", "", 401, "invalid signature")
+	query := "/files?signature=" + url.QueryEscape("v1_"+base64.RawStdEncoding.EncodeToString(sum[:]))
+	urls := []string{"http://49983-{id}." + u.box.Domain + query, strings.TrimSuffix(u.env["E2B_SANDBOX_URL"], "/e2b") + query}
+	stranger.box.AccessToken, stranger.header = "", map[string]string{"X-Forwarded-Proto": "https", address.SandboxHeader: ""}
+	for _, signed := range urls {
+		stranger.want("GET "+signed+"&path=note", "", 200, "secret")
+		stranger.want("GET "+signed+"&path=/etc/passwd", "", 401, "invalid signature")
+		stranger.want("POST "+signed+"&path=note", "", 401, "invalid signature")
+	}
 
 	c.Run("token", "revoke", token)
 	u.want("GET /files?path=note", "", 401, "revoked")
 	u.want("GET /sandboxes/{id}", "", 401, "revoked")
-	stranger.want("GET "+signed+"&path=note", "", 401, "invalid signature")
+	for _, signed := range urls {
+		stranger.want("GET "+signed+"&path=note", "", 401, "invalid signature")
+	}
+}
+
+func testGatewayLendsNoRights(_ *localtest.Cluster, u user) {
+	u = u.create("")
+	u.header = map[string]string{"X-Forwarded-Proto": "https", "Content-Type": "application/json"}
+	api := "http://api." + u.box.Domain
+	req, err := http.NewRequestWithContext(u.t.Context(), http.MethodPost, api, strings.NewReader(`{"name":"lent/`+u.actor()+`"}`))
+	check(u.t, err)
+	req.URL.Opaque = "x:" + rpc.ControllersURL + stetv1connect.ControlServiceLocateProcedure // It has no path that could be given a prefix.
+	res, err := u.Do(req)
+	check(u.t, err)
+	if res.Body.Close(); res.StatusCode != http.StatusNotImplemented {
+		u.t.Errorf("a request without a path got %s", res.Status)
+	}
+	u.want("POST "+api+"/ports/22-{id}", "", 403, "may not call")
+	u.header["Connection"], u.header["Upgrade"] = "Upgrade", "websocket"
+	u.want("POST "+api+"/ports/22-{id}", "", 403, "may not call")
 }
 
 func testBadInput(_ *localtest.Cluster, u user) {
@@ -162,6 +188,7 @@ func testBadInput(_ *localtest.Cluster, u user) {
 		{"POST /v2/sandboxes", `{"envVars":{"A=":""}}`, 400, "environment variable"},
 		{"POST /v2/sandboxes", `{"metadata":{"e2b.source":"x"}}`, 400, "reserved"},
 		{"POST /v2/sandboxes", `{"templateID":"code-interpreter-v1"}`, 404, "code-interpreter-v1"},
+		{"POST /v2/sandboxes", `{"templateID":"No Such"}`, 404, "was not found"},
 		{"POST /v2/sandboxes", `{"mcp":{"a":{}}}`, 501, "mcp"},
 		{"POST /v2/sandboxes", `{"network":{"maskRequestHost":"a"}}`, 501, "maskRequestHost"},
 		{"POST /v2/sandboxes", `{"network":{"allowPublicTraffic":false}}`, 501, "allowPublicTraffic"},

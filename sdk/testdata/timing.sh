@@ -22,6 +22,15 @@ cli_pause() { stet suspend a; }
 cli_resume() { stet resume a; }
 cli_fork() { stet fork a b; }
 cli_kill() { stet rm b; }
+cli_verb() { stet "$@"; }
+
+back_up() {
+  timed "export$1" verb export a export
+  timed "import$1" verb import b export
+  stet inspect b >out
+  grep -q running out
+  stet rm b >out
+}
 
 api() { curl -sS --fail --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" "${STET_API_URL%%,*}/stet.v1.$1" "${@:2}"; }
 call() { api "StetService/$1" --json "{$2, \"requestId\": \"$$-$RANDOM\"}"; }
@@ -49,6 +58,7 @@ for size in 1KB{,,,,,,,,} 200MB; do
   timed "read-$size" read
   cmp got "$size"
 done
+[[ $way == curl ]] || back_up -200MB
 stet exec a -- rm f
 for port in {8000..8008}; do
   timed publish publish "$port"
@@ -70,5 +80,17 @@ grep -q running out
 timed fork fork
 grep -q running out
 timed kill kill
+if [[ $way == cli ]]; then
+  back_up ""
+  timed update verb update a --memory 2GiB
+  timed restart verb restart a
+  stet inspect a >out
+  grep -q running out
+  stet rm a >out
+  timed template verb fork --template template a
+  last=$(stet feed -o json | wc -l)
+  timed feed verb feed -o json --after $((last - 1))
+  grep -q cursor out
+fi
 stet rm a >out
 [[ -z $(stet ls -q) ]]

@@ -89,5 +89,6 @@ for end in down kill; do
   turn orphan 5
   "$stet" fsck
   quiet down --no-save
+  rm -rf "$STET_DIR" # It holds gigabytes.
   echo "$end: all opened whole"
 done

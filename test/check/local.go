@@ -48,6 +48,7 @@ func localCommand(o *options) *cobra.Command {
 	flags.StringVar(&binary, "stet", "", "the stet `binary` to check (default: one built from this source tree)")
 	flags.StringVar(&plan.From, "from", "", "an earlier `binary` that founds the cluster, for the stories of upgrades")
 	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
+	flags.DurationVar(&plan.For, "for", 0, "begin no episode after so long (default: no limit)")
 	flags.IntVar(&plan.Stores, "stores", 3, "how many store nodes, in three zones; from nine on, packs are coded")
 	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
 	// This checks forwarding by workers, which a cluster with an egress node seldom uses. It is

@@ -1,13 +1,16 @@
 package clustertest
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // The backup lists a lease that has since been closed and an actor that has been removed, and lacks one that rests.
@@ -65,4 +68,54 @@ func TestAControllerThatHasRestartedLeadsWithoutTheStore(t *testing.T) {
 		c.awaitReady()
 		equal(t, c.where("a"), "running on w1 in epoch 1")
 	}
+}
+
+func TestABackupOfEtcdUnderARetiredKeyIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c, key := newCluster(t, 1, 1), keyring.NewKey(1)
+	url := c.run("a", "")
+	dir, backup := filepath.Join(c.nodes["c1"].dir, "etcd"), t.TempDir()
+	c.kill("c1")
+	check(t, os.CopyFS(backup, os.DirFS(dir)))
+	c.restartWith(clusterKeys[0], key)
+	c.awaitKey(key)
+	c.wipe("c1")
+	check(t, os.CopyFS(dir, os.DirFS(backup)))
+	c.restartWith(key)
+	a := c.inspect("a")
+	equal(t, fmt.Sprint(a.Spec.Args, a.Urls[httpPort]), "[agent]"+url)
+}
+
+func TestARebuiltIndexNeverHasACommandInPlainText(t *testing.T) {
+	t.Parallel()
+	const secret = "a-key-in-an-argument"
+	c, a := newCluster(t, 1, 1), specOf("a", "agent")
+	a.Args = append(a.Args, secret)
+	must(c.Run(c.ctx, a, "", nil))(t)
+	c.wipe("c1")
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == keyring.ChoiceKey {
+			time.Sleep(time.Second)
+		}
+		return apply()
+	})
+	c.start("c1")
+	c.awaitReady()
+	c.awaitKey(clusterKeys[0])
+	c.kill("c1")
+	logs := must(filepath.Glob(filepath.Join(c.nodes["c1"].dir, "etcd", "member", "wal", "*.wal")))(t)
+	equal(t, len(logs), 1)
+	equal(t, bytes.Contains(must(os.ReadFile(logs[0]))(t), []byte(secret)), false)
+}
+
+func TestAnIndexIsRebuiltThoughTheChoiceOfKeyIsDamaged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	must(c.Suspend(c.ctx, "a"))(t)
+	c.wipe("c1")
+	must(c.store.Put(c.ctx, keyring.ChoiceKey, []byte("damaged"), blob.Condition{}))(t)
+	c.start("c1")
+	c.awaitReady()
+	must(c.Resume(c.ctx, "a"))(t)
 }

@@ -39,7 +39,7 @@ import (
 
 func TestMain(m *testing.M) {
 	// STET_TEST_LOG shows the nodes' logs. It is off because parallel
-	// tests would mix them. Set it to trace one test.
+	// tests would mix them. Set it to trace one test. It has no journal entry.
 	if os.Getenv("STET_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -468,7 +469,12 @@ func (in *fakeInstance) Resize(context.Context) error { return nil }
 
 func (in *fakeInstance) KillProgram() error { return errors.ErrUnsupported }
 
-func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
+func (in *fakeInstance) Activity() (a actor.Activity, _ error) {
+	if slices.Contains(in.Spec().Args, "ticks") {
+		a.Timers = []time.Duration{0}
+	}
+	return a, nil
+}
 
 func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {
 	_, err := in.Checkpoint(ctx, "")

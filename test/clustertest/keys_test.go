@@ -85,30 +85,76 @@ func TestAnActorMovesAfterARecoveryHasLostItsFirstKey(t *testing.T) {
 	must(c.Move(c.ctx, "a", "w2"))(t)
 }
 
-// lackingAKey returns a cluster whose leader has found the suspended actor a under a key that it lacks.
-func lackingAKey(t *testing.T) (c *cluster, old, key keyring.Key) {
+// changedKey returns a cluster that has changed its key, and a function that puts the suspended actor a under the old one again.
+func changedKey(t *testing.T) (c *cluster, old, key keyring.Key, takeBack func()) {
 	t.Helper()
 	c, old, key = newCluster(t, 1, 1), clusterKeys[0], keyring.NewKey(1)
 	c.run("a", "")
-	takeBack := c.keep("heads/" + must(c.Suspend(c.ctx, "a"))(t).Id)
+	takeBack = c.keep("heads/" + must(c.Suspend(c.ctx, "a"))(t).Id)
 	c.restartWith(old, key)
 	c.awaitKey(key)
+	return c, old, key, takeBack
+}
+
+// lackingAKey returns a cluster whose leader has found that actor under a key that it lacks.
+func lackingAKey(t *testing.T) (c *cluster, old, key keyring.Key) {
+	t.Helper()
+	c, old, key, takeBack := changedKey(t)
 	c.wipe("c1")
 	takeBack()
 	c.restartWith(key)
 	c.run("b", "")
+	c.awaitLacking(old)
+	return c, old, key
+}
+
+func (c *cluster) awaitLacking(old keyring.Key) {
 	c.eventually("the status names the key that is lacking", func() bool {
-		status := must(c.DescribeKey(c.ctx, ""))(t)
+		status := must(c.DescribeKey(c.ctx, ""))(c.t)
 		return !status.Complete && strings.Contains(fmt.Sprint(status.Obstacles), old.ID())
 	})
-	return c, old, key
 }
 
 func TestAnActorUnderADeletedKeyComesBackWithThatKey(t *testing.T) {
 	t.Parallel()
 	c, old, key := lackingAKey(t)
 	c.restartWith(old, key)
-	id := must(c.Resume(c.ctx, "a"))(t).Id
 	c.awaitKey(key)
-	equal(t, c.storedHead(id).Keys.By, key.ID())
+	equal(t, c.storedHead(must(c.Resume(c.ctx, "a"))(t).Id).Keys.By, key.ID())
+}
+
+func TestALeaderStoresThatAnActorIsUnderAnEarlierKey(t *testing.T) {
+	t.Parallel()
+	c, _, key := lackingAKey(t)
+	c.expectIncomplete(key)
+}
+
+// expectIncomplete ends the leader, and fails if the next would read that every actor is under the key.
+func (c *cluster) expectIncomplete(key keyring.Key) {
+	c.t.Helper()
+	c.kill("c1")
+	choice, _, err := keyring.NewCluster(key).ReadChoice(c.ctx, c.store)
+	check(c.t, err)
+	equal(c.t, choice.Complete, false)
+}
+
+func TestALeaderWithAWholeIndexStoresThatToo(t *testing.T) {
+	t.Parallel()
+	c, old, key, takeBack := changedKey(t)
+	c.restartWith(key)
+	takeBack()
+	_, _ = c.History(c.ctx, "a") // It reads the head, which it cannot open.
+	c.awaitLacking(old)
+	c.expectIncomplete(key)
+}
+
+// It could otherwise index that actor, and die before it has stored what it found.
+func TestALeaderWithoutAnIndexVouchesForNoHeadThatItHasNotRead(t *testing.T) {
+	t.Parallel()
+	c, _, key, _ := changedKey(t)
+	c.hideHead("a")
+	c.start("c1")
+	c.awaitReady()
+	equal(t, must(c.DescribeKey(c.ctx, ""))(t).Complete, false)
+	c.expectIncomplete(key)
 }

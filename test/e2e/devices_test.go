@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -119,6 +120,57 @@ func TestAnActorIsRenumberedOnlyAfterEveryWorkerHasBeenTried(t *testing.T) {
 	}
 	if events := c.Run("events", "a"); !strings.Contains(events, "other device numbers") || strings.Contains(events, "loss") {
 		t.Errorf("its events are:\n%s", events)
+	}
+}
+
+// Another mount of the machine may take the number while it is free. The actor is then told, and the step is repeated.
+func TestASandboxsTmpfsKeepsItsDeviceNumber(t *testing.T) {
+	t.Parallel()
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--", "bwrap", "--unshare-all", "--bind", "/", "/", "--tmpfs", "/tmp", "python3", "-uc", `
+import fcntl, os
+f = open("/tmp/f", "w+"); fcntl.lockf(f, fcntl.LOCK_EX)
+os.mkfifo("ask"); os.mkfifo("answer"); print("ready")
+while open("ask").read():
+    with open("answer", "w") as answer: answer.write(str(os.stat("/tmp/f").st_dev))`)
+	awaitOutput(c, "ready")
+	look := func() (dev uint64, told int) {
+		dev, err := strconv.ParseUint(c.Run("exec", "a", "--", "sh", "-c", "echo >ask; cat answer"), 10, 64)
+		must(t, err)
+		c.Checkpoint("a")
+		return dev, strings.Count(c.Run("events", "a"), "other device numbers")
+	}
+	// With its number taken for good, each worker turns the actor away, but only the first time.
+	dev, _ := look()
+	c.Run("suspend", "a")
+	taken, got, err := devnum.Take([]uint64{dev})
+	must(t, err)
+	defer taken.Close()
+	before := c.Inspect("a")
+	c.Run("resume", "a")
+	if _, told := look(); got[0] != dev {
+		t.Log("another mount was quicker, and may have given the number back")
+	} else if told == 0 || c.Inspect("a").Epoch < before.Epoch+3 {
+		t.Errorf("after epoch %d, its events are:\n%s", before.Epoch, c.Run("events", "a"))
+	}
+	for name, step := range map[string]func(){
+		"move":       func() { c.Run("move", "a") },
+		"suspension": func() { c.Run("suspend", "a"); c.Run("resume", "a") },
+	} {
+		c.Eventually(func() error {
+			was, toldBefore := look()
+			step()
+			is, told := look()
+			if is == was {
+				return nil
+			} else if t.Logf("a %s has changed the number from %#x to %#x", name, was, is); told == toldBefore {
+				t.Fatal("no event says so")
+			}
+			return errors.New("the number never stays")
+		})
 	}
 }
 

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
@@ -100,4 +102,21 @@ while time.process_time() < 0.3: pass`
 	fails(t, acme, "only its own tenant's feed", "feed", "--tenant", "default")
 	fails(t, c, "invalid tenant", "feed", "--tenant", "../acme")
 	fails(t, acme, "out of range", "feed", "--after", "1000")
+}
+
+func TestAnIdleActorIsBilledUntilShortlyBeforeItsHostsDeath(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	began := time.Now()
+	c.Run("checkpoint", "a")
+	c.Run("exec", "a", "--", "python3", "-c", "import time\nwhile time.process_time() < 2: pass")
+	time.Sleep(2*feed.MeterPeriod + time.Second) // The time itself is what must be billed.
+	before, ran := c.Inspect("a"), time.Since(began)
+	c.Run("fault", "kill", before.Node)
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node != before.Node })
+	c.Run("rm", "a")
+	if _, last := feedOf(t, c, "", "a"); last.CpuSeconds < 2 || last.RunningSeconds < (ran-2*feed.MeterPeriod).Seconds() {
+		t.Errorf("it ran for %v, and has used %v", ran, last)
+	}
 }

@@ -60,4 +60,11 @@ func TestAForcedDrainEmptiesAWorkerWithAHungDisk(t *testing.T) {
 		t.Errorf("the drain gave %v", err)
 	}
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+	c.Eventually(func() error {
+		if nodes := c.Run("node", "ls"); !strings.Contains(nodes, "has a disk that does not answer") {
+			return fmt.Errorf("the nodes are:\n%s", nodes)
+		}
+		return nil
+	})
+	c.Run("up") // It must not wait for the drained worker's health.
 }

@@ -190,13 +190,7 @@ func TestAWriteWithoutAnOffsetOutlastsItsWorker(t *testing.T) {
 	})
 	c.Run("fault", "restart", "worker-1")
 	c.Run("exec", "a", "--", "touch", "go")
-	if err = write.Wait(); *oldBinary != "" { // That worker cannot tell what has arrived.
-		if !strings.Contains(fmt.Sprint(err), "may have arrived") {
-			t.Errorf("the write gave %v", err)
-		}
-		return
-	}
-	must(t, err)
+	must(t, write.Wait())
 	end, err := api.WaitCommand(ctx, "a", "job")
 	must(t, cmp.Or(err, gives(bytes.NewReader(end.GetStdout()), data)))
 }

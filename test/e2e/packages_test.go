@@ -33,7 +33,7 @@ tar -czf hello.tgz package
 
 // STET_TEST_IMAGE, if set, names a Debian image with pip and npm to use in place of the host's files.
 // That tries an image's layers too. It is off because the test would
-// then need such an image. Set it after a change to images.
+// then need such an image. Set it after a change to images. See journal/images.md.
 func TestInstalledPackagesSurviveAMoveAndAHostsDeath(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")

@@ -55,7 +55,7 @@ func TestAWorkersCredentialsDecryptNoStrangersActor(t *testing.T) {
 	c.Checkpoint("stranger")
 	c.Checkpoint("own")
 
-	for _, node := range []string{"store-1", "store-2", "store-3", "worker-2/warm"} {
+	for _, node := range []string{"store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "worker-2/warm"} {
 		_ = filepath.WalkDir(filepath.Join(c.Dir, "nodes", node), func(path string, _ fs.DirEntry, _ error) error {
 			if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(secret)) {
 				t.Errorf("%s has the secret", path)

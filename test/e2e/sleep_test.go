@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,11 +63,32 @@ func TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake(t *testing.T) {
 	run("has-sent", "c = socket.create_connection((sys.argv[1], 9000), 0.5)\ntry: c.sendall(bytes(1 << 26))\nexcept TimeoutError: c.close(); time.sleep(3600)")
 	run("polls", "while True: socket.socket(type=socket.SOCK_DGRAM).sendto(b'', (sys.argv[1], 9000)); time.sleep(0.2)")
 	run("rests", "time.sleep(3600)")
-	expect(t, runCounter(c, "answers", "--idle-after", "1s")+"/slow/4", 1)
-	for _, name := range []string{"answers", "computes", "waits", "half-closes", "has-sent", "polls"} {
-		if now := c.Inspect(name); now.State != "running" || now.Epoch != 1 {
+
+	// This one may sleep until its request comes, and once it has answered. In between, only the request keeps it awake.
+	c.Run("run", "--name", "answers", "--idle-after", "1s", "--port", "8000", "--", "python3", "-uc", `
+import os, socket
+os.mkfifo("answer")
+c, _ = socket.create_server(("", 8000)).accept()
+c.recv(65536); print("asked")
+c.sendall(b"HTTP/1.0 200 OK\r\nContent-Length: 1\r\n\r\n" + open("answer", "rb").read()); os.system("sleep infinity")`)
+	url, answered := c.Inspect("answers").URLs[8000], make(chan error, 1)
+	var answer string
+	go func() {
+		var err error
+		answer, err = localtest.Fetch(t.Context(), url+"/")
+		answered <- err
+	}()
+	c.Await("answers", func(localtest.Actor) bool { return strings.Contains(c.Run("logs", "answers"), "asked") })
+	asked := c.Inspect("answers").Epoch
+	time.Sleep(4 * time.Second) // Nothing is to happen.
+	for name, epoch := range map[string]uint64{"answers": asked, "computes": 1, "waits": 1, "half-closes": 1, "has-sent": 1, "polls": 1} {
+		if now := c.Inspect(name); now.State != "running" || now.Epoch != epoch {
 			t.Errorf("got %+v", now)
 		}
+	}
+	c.Run("exec", "answers", "--", "sh", "-c", "printf 1 >answer")
+	if must(t, <-answered); answer != "1" {
+		t.Errorf("the answer is %q", answer)
 	}
 	c.Await("rests", suspended)
 }
@@ -161,4 +183,26 @@ func TestAnActorSleepsThroughALongWaitAndWakesForItsEnd(t *testing.T) {
 		t.Errorf("got %+v", a)
 	}
 	t.Logf("it ended in epoch %d", a.Epoch)
+}
+
+func TestAJobOnTheEventLoopOfAServerOrPromptEnds(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	jobs := map[string]string{
+		"listens": `python3 -c 'import asyncio, socket; s = socket.create_server(("", 80)); asyncio.run(asyncio.sleep(25)); exit(7)'`,
+		"ticks":   "node -e 'setInterval(() => {}, 100); require(`net`).createServer().listen(80); setTimeout(() => process.exit(7), 25000)'",
+		"reads":   "mkfifo input; bash -c 'read -t 25 <>input; exit 7'",
+		"launches": `python3 -c 'import os, pathlib, threading
+def watch(): pathlib.Path("/proc/thread-self/comm").write_text("as-in-java"); threading.Event().wait(25); os._exit(7)
+threading.Thread(target=watch).start(); os.system("sleep infinity")'`,
+	}
+	for name, script := range jobs {
+		c.Run("run", "--name", name, "--idle-after", "1s", "--", "sh", "-c", script)
+	}
+	for name := range jobs {
+		a := c.Await(name, func(a localtest.Actor) bool { return a.State == "exited" })
+		if t.Logf("%s ended in epoch %d", name, a.Epoch); *a.ExitCode != 7 {
+			t.Errorf("got %+v", a)
+		}
+	}
 }

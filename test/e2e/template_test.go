@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,28 @@ func TestCopiesOfATemplateWithDatabasesRunOnOneWorker(t *testing.T) {
 	look := fmt.Sprintf(`echo $WHO $KEPT; free -m | awk '/Mem/ {print $2}'; bash -c ': >/dev/tcp/%s/9000'; echo $?`, networktest.Public)
 	awaitScript(c, "one", look, "template kept 4096 0")
 	awaitScript(c, "two", look, "two kept 200 1")
+}
+
+func TestAForkKeepsTheProgramsOwnCopiesOfADatabasesNumbers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--", "python3", "-uc", `
+import os, signal, sqlite3, struct
+db = sqlite3.connect("db"); db.execute("create table rows(x)"); s = os.stat("db")
+seen = {struct.pack("QQ", s.st_dev, s.st_ino)}
+os.mkfifo("go"); print("ready"); open("go").read()
+print(struct.pack("QQ", s.st_dev, s.st_ino) in seen, file=open("found", "w")); signal.pause()`)
+	awaitOutput(c, "ready")
+	c.Run("fork", "a", "b")
+	if got := c.Run("exec", "b", "--", "sh", "-c", "mkfifo found; : >go; cat found"); got != "True\n" {
+		t.Errorf("the set has its key: %q", got)
+	}
+	// Whatever holds this lock, it is not SQLite.
+	c.Run("exec", "-d", "a", "--", "python3", "-c", "import fcntl, os, signal; fcntl.lockf(os.open('db', os.O_RDWR), fcntl.LOCK_EX); os.mkdir('locked'); signal.pause()")
+	awaitScript(c, "a", "ls -d locked", "locked")
+	if out, err := c.Try("fork", "a", "c"); err == nil || !strings.Contains(out+err.Error(), "/app/db") {
+		t.Errorf("a fork beside its parent gave %q, %v", out, err)
+	}
 }
 
 // The server has 10 MiB of its own in memory. For each request it reads as much from a file, and adds a row.

@@ -83,19 +83,42 @@ func main() {
 const nodeClient = `const u = new URL(process.argv[1]), c = require("http2").connect(u.origin, {rejectUnauthorized: false}), r = c.request({":path": "/" + u.search});
 r.on("data", d => process.stdout.write(d)).on("close", () => { process.exitCode = r.rstCode; c.close() }).end()`
 
-// A model streams replies of 30 s at 7.5 kB/s, and counts how often each is asked for. An actor's first is shorter, by chance.
+// A model streams replies of 30 s at 7.5 kB/s, and notes when each is asked for. An actor's first is shorter, by chance.
 type model struct {
 	mu    sync.Mutex
-	asked map[string]int
+	asked map[turnID][]time.Time
 	// waits has the time from each connection to its request.
 	waits []time.Duration
+}
+
+type turnID struct{ actor, turn string }
+
+// A takenBack is the time that a death undid: from the restored cut until the host was dead.
+type takenBack struct{ cut, killed time.Time }
+
+// explain prints where each request that was repeated lay in the next death of its actor. It returns how many there
+// were, and how many of those had arrived before the restored cut.
+func (m *model) explain(deaths map[string][]takenBack) (again, covered int) {
+	for id, times := range m.asked {
+		for _, at := range times[:len(times)-1] {
+			all := deaths[id.actor]
+			next, _ := slices.BinarySearchFunc(all, at, func(d takenBack, at time.Time) int { return d.killed.Compare(at) })
+			d := all[min(next, len(all)-1)]
+			fmt.Printf("%s asked again for turn %s: the request came %v after the restored cut, and the death %v after it\n", id.actor, id.turn, at.Sub(d.cut), d.killed.Sub(d.cut))
+			if again++; at.Before(d.cut) {
+				covered++
+			}
+		}
+	}
+	return again, covered
 }
 
 type connectedKey struct{}
 
 func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Lock()
-	m.asked[r.FormValue("actor")+" "+r.FormValue("turn")]++
+	id := turnID{r.FormValue("actor"), r.FormValue("turn")}
+	m.asked[id] = append(m.asked[id], time.Now())
 	m.waits = append(m.waits, time.Since(r.Context().Value(connectedKey{}).(time.Time)))
 	m.mu.Unlock()
 	pieces, sum := 600, sha256.New()
@@ -124,7 +147,7 @@ func BenchmarkTurns(b *testing.B) {
 }
 
 func killReaders(b *testing.B, client []string, durable bool) {
-	c, m, dir := localtest.Start(b, "--workers=2", "--bandwidth="+*bandwidth), &model{asked: map[string]int{}}, b.TempDir()
+	c, m, dir := localtest.Start(b, "--workers=2", "--bandwidth="+*bandwidth), &model{asked: map[turnID][]time.Time{}}, b.TempDir()
 	if client[0] == "./client" {
 		source := filepath.Join(dir, "client.go")
 		must(b, os.WriteFile(source, []byte(goClient), 0o600))
@@ -157,7 +180,8 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	c.Run("node", "uncordon", "worker-2")
 	each(names, func(name string) []string { return []string{"exec", name, "--", "ln", "-s", name, "/tmp/name"} })
 	each(names, func(name string) []string { return []string{"checkpoint", name} })
-	followed, deaths := 0, 0
+	followed, deaths, undone := 0, 0, map[string][]takenBack{}
+	var ages []time.Duration
 	for i := 0; i < *kills && b.Elapsed() < *limit; i++ {
 		deaths += len(names)
 		time.Sleep(*calm + mathrand.N(*calm/2))
@@ -168,25 +192,26 @@ func killReaders(b *testing.B, client []string, durable bool) {
 		}
 		node := fmt.Sprint("worker-", 1+i%2)
 		c.Run("fault", "kill", node)
+		killed := time.Now()
 		for _, name := range names {
-			c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node != node && a.Epoch > uint64(i+1) })
+			cut := c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node != node && a.Epoch > uint64(i+1) }).LastLoss.CutTime
+			undone[name], ages = append(undone[name], takenBack{cut, killed}), append(ages, killed.Sub(cut))
 		}
 		c.Run("fault", "start", node)
 	}
 	time.Sleep(4 * time.Second) // A broken reply is asked for again by then.
-	again, spliced := 0, 0
+	spliced := 0
 	for _, name := range names {
 		spliced += strings.Count(c.Run("logs", name), "spliced")
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, times := range m.asked {
-		again += times - 1
-	}
-	for unit, n := range map[string]int{"deaths": deaths, "replies": len(m.asked), "asked-again": again, "spliced": spliced, "with-follower-cut": followed} {
+	again, covered := m.explain(undone)
+	for unit, n := range map[string]int{"deaths": deaths, "replies": len(m.asked), "asked-again": again, "asked-again-though-covered": covered, "spliced": spliced, "with-follower-cut": followed} {
 		b.ReportMetric(float64(n), unit)
 	}
 	reportTimes(b, "request", m.waits)
+	reportTimes(b, "cut-age", ages)
 }
 
 // The program has ten connections. On each it echoes, or for "u" and "d" sends or takes a gigabyte first.

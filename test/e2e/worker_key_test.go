@@ -49,6 +49,9 @@ func TestAWorkerIsHeldToItsActorsAndStillCollectsThoseThatLeave(t *testing.T) {
 		}
 	}
 	c.Eventually(refused(second))
+	if _, err := second.Put(ctx, "meters/worker-1", []byte("another's"), blob.Condition{}); err == nil {
+		t.Error("a worker has written another's meters")
+	}
 	must(t, storeAs(t, c, "store-1").Delete(ctx, heads.ConfinedKey)) // As a backup from before the upgrade would.
 	awaitConfinement(t, c)
 

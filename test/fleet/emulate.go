@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -64,9 +65,10 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 			return err
 		}
 		scheduler := sched.New(sched.Config{Bandwidth: bandwidth / int64(*shrink), Processors: processors, Policy: sched.EqualShares})
-		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches).WithKeys(keyring.NewCluster(cluster.Keys...)) // The keys are for the last check.
+		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches).WithKeys(keyring.NewCluster(cluster.Keys...))
+		auditor := snapshot.NewRepo(request.MarkFailures(store)).WithKeys(keyring.NewCluster(cluster.Keys...))
 		group.Go(func() error {
-			return worker.RunOn(ctx, settings, hollowHost{repo, scheduler, tally, blank, new(time.Duration)}, store)
+			return worker.RunOn(ctx, settings, hollowHost{repo, auditor, scheduler, tally, blank, new(time.Duration)}, store)
 		})
 	}
 	return group.Wait()
@@ -110,9 +112,10 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 
 // A hollowHost has actors with no process.
 type hollowHost struct {
-	repo      *snapshot.Repo
-	scheduler *sched.Scheduler
-	tally     *tally
+	// auditor is for the last check.
+	repo, auditor *snapshot.Repo
+	scheduler     *sched.Scheduler
+	tally         *tally
 	// blank is the logs and events of them all.
 	blank    *outlog.Log
 	deadline *time.Duration

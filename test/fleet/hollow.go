@@ -30,6 +30,7 @@ import (
 type hollow struct {
 	host   hollowHost
 	plan   life.Plan
+	began  time.Time
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	writer atomic.Pointer[snapshot.Writer]
@@ -49,7 +50,7 @@ func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instanc
 	if err != nil {
 		return nil, err
 	}
-	in := &hollow{host: h, plan: plan, memory: newPages(plan.Head.ID, from.State), held: true, saved: time.Now()}
+	in := &hollow{host: h, plan: plan, began: time.Now(), memory: newPages(plan.Head.ID, from.State), held: true, saved: time.Now()}
 	in.ctx, in.end = context.WithCancelCause(context.Background())
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := h.scheduler.Join(sched.Terms{Interval: max(in.Spec().Interval, 0), Sooner: in.Spec().Sooner, Phase: rand.Float64()}, in.grant)
@@ -117,6 +118,12 @@ func (in *hollow) Status() actor.Status {
 		s.Generation = writer.Head().Generation
 	}
 	return s
+}
+
+// Meter has its worker store a reading of it, as of a real one.
+func (in *hollow) Meter() heads.Meter {
+	ran := time.Since(in.began).Milliseconds()
+	return heads.Meter{Epoch: in.plan.Epoch, Own: heads.Use{RanMillis: ran, MemoryMiBMillis: ran}}
 }
 
 // acknowledged returns the least generation that its head may have. Only an actor without an interval may have none.

@@ -28,6 +28,8 @@ import (
 
 var (
 	packKiB = pflag.Int("pack", 64, "load, packs: `KiB` that each commit changes, or that each pack has")
+	// Commits that leave together cost the store 2.9 ms each in place of about 5. It is off because the wait, 40 ms on average,
+	// then counts in each commit's time. Turn it on to measure what routine checkpoints cost the store. See journal/store-wake-ups.md.
 	routine = pflag.Bool("routine", false, "load: let each commit wait for others, as a routine checkpoint does")
 	history = pflag.Int("history", 60, "load: the generations that each head keeps")
 	rate    = pflag.Float64("rate", 0, "load, packs: commits or packs a second; 0 for as many as the store takes")

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -120,6 +123,18 @@ func checkHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged
 	want := make([]byte, m.size*page.Size)
 	_, _ = m.ReadAt(want, 0)
 	return holds(ctx, saved, want)
+}
+
+// judgeHead repeats checkHead until the store has answered all its reads. The repo's store must mark its failures.
+func judgeHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged uint64) error {
+	return retry.Do(ctx, 200*time.Millisecond, 5*time.Second, func() error {
+		err := checkHead(ctx, repo, id, acknowledged)
+		if !request.FromStore(err) {
+			return retry.Stop(err)
+		}
+		slog.Warn("a head is read again", "actor", id, "error", err)
+		return err
+	})
 }
 
 // holds fails unless a generation's memory is want.

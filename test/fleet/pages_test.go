@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -12,7 +15,8 @@ import (
 )
 
 func TestAnEmulatedActorPassesItsCheckAndOnlyThat(t *testing.T) {
-	ctx, repo := t.Context(), snapshot.NewRepo(blobtest.NewMemory())
+	store := blobtest.NewMemory()
+	ctx, repo := t.Context(), snapshot.NewRepo(request.MarkFailures(store))
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -44,12 +48,28 @@ func TestAnEmulatedActorPassesItsCheckAndOnlyThat(t *testing.T) {
 			must(err)
 			must(checkHead(ctx, repo, id, head.Generation))
 		}
-		if checkHead(ctx, repo, id, head.Generation+1) == nil {
+		if p == typical {
+			store.SetFault(refuseAtFirst())
+			must(judgeHead(ctx, snapshot.NewRepo(request.MarkFailures(store)), id, head.Generation))
+			store.SetFault(nil)
+		}
+		if judgeHead(ctx, repo, id, head.Generation+1) == nil {
 			t.Errorf("%s: a lost generation passed", p.name)
 		}
 		m.versions[8]++
-		if commit(); checkHead(ctx, repo, id, head.Generation) == nil {
+		if commit(); judgeHead(ctx, repo, id, head.Generation) == nil {
 			t.Errorf("%s: a missed write passed", p.name)
 		}
+	}
+}
+
+// refuseAtFirst fails as many reads of heads, and of packs, as the store's client makes by itself.
+func refuseAtFirst() blobtest.Fault {
+	var gets, reads atomic.Int32
+	return func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "get" && gets.Add(1) <= 6 || op.Verb == "read" && reads.Add(1) <= 6 {
+			return errors.New("503")
+		}
+		return apply()
 	}
 }

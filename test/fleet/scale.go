@@ -240,6 +240,14 @@ func (t *trial) killTwentieth(ctx context.Context) (string, error) {
 // drain empties 3% of the workers, as one batch of an upgrade does.
 func (t *trial) drain(ctx context.Context) (string, error) {
 	nodes, err := t.await(ctx, t.whole)
+	if err != nil {
+		return "", err
+	}
+	return t.drainSome(ctx, nodes, nil)
+}
+
+// drainSome is drain without the wait for a whole fleet.
+func (t *trial) drainSome(ctx context.Context, nodes []*v1.Node, progress func(*v1.DrainResponse)) (string, error) {
 	var names []string
 	moved := uint32(0)
 	for _, n := range nodes {
@@ -247,9 +255,7 @@ func (t *trial) drain(ctx context.Context) (string, error) {
 			names, moved = append(names, n.Name), moved+n.Actors
 		}
 	}
-	if err == nil {
-		err = errors.Join(t.api.Drain(ctx, names, nil), t.api.Uncordon(ctx, names))
-	}
+	err := errors.Join(t.api.Drain(ctx, names, progress), t.api.Uncordon(ctx, names))
 	return fmt.Sprintf("%d workers, %d actors", len(names), moved), err
 }
 

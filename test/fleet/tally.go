@@ -77,7 +77,7 @@ func (t *tally) check(ctx context.Context) {
 	var wrong atomic.Int64
 	for _, in := range all {
 		group.Go(func() error {
-			if err := checkHead(ctx, in.host.repo, in.ID(), in.acknowledged()); err != nil {
+			if err := judgeHead(ctx, in.host.auditor, in.ID(), in.acknowledged()); err != nil {
 				wrong.Add(1)
 				slog.Error("a head is wrong", "actor", in.ID(), "error", err)
 			}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"syscall"
 	"time"
 
@@ -27,7 +28,11 @@ func (t *trial) loseZone(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	drained := t.beginDrain(ctx)
+	nodes, err := t.await(ctx, t.whole)
+	if err != nil {
+		return "", err
+	}
+	drained := t.beginDrain(ctx, nodes)
 	_ = timers.Sleep(ctx, time.Second)
 	died, before := time.Now(), t.alive
 	t.signal(leader, syscall.SIGSTOP)
@@ -40,11 +45,18 @@ func (t *trial) loseZone(ctx context.Context) (string, error) {
 	return fmt.Sprintf("%d workers; %s\n%s", before-t.alive, <-drained, t.since(died)), err
 }
 
-func (t *trial) beginDrain(ctx context.Context) <-chan string {
+// beginDrain logs the drain's progress every five seconds, and all of it once no actor remains.
+func (t *trial) beginDrain(ctx context.Context, nodes []*v1.Node) <-chan string {
 	drained, began := make(chan string, 1), time.Now()
 	go func() {
-		note, err := t.drain(ctx)
-		drained <- fmt.Sprintf("%s drained in %.0f s (%.40v)", note, time.Since(began).Seconds(), err) // It may name actors that it had moved to the lost zone.
+		var logged time.Time
+		note, err := t.drainSome(ctx, nodes, func(p *v1.DrainResponse) {
+			if p.Remaining == 0 || time.Since(logged) > 5*time.Second {
+				slog.Info("drain", "remaining", p.Remaining, "reason", p.Reason, "lost", len(p.Lost))
+				logged = time.Now()
+			}
+		})
+		drained <- fmt.Sprintf("%s drained in %.0f s (%.400v)", note, time.Since(began).Seconds(), err) // It may name actors that it had moved to the lost zone.
 	}()
 	return drained
 }
@@ -57,7 +69,7 @@ func outlive(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	t.alive, t.actors = ready(nodes, pki.Worker), runningOn(nodes)
-	drained := t.beginDrain(ctx)
+	drained := t.beginDrain(ctx, nodes)
 	_, err = t.await(ctx, func(nodes []*v1.Node) bool {
 		return ready(nodes, pki.Worker) < t.alive*3/4 && runningOn(nodes) >= t.actors
 	})

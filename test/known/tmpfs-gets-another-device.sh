@@ -1,5 +1,5 @@
 #!/bin/bash
-# A file in a sandbox's tmpfs has another device number after a restore. The parent of the fork keeps the old one taken.
+# A file in a sandbox's tmpfs has another device number in a fork whose parent keeps the old one taken.
 # shellcheck source=lib.sh
 . "$(dirname "$0")/lib.sh"
 

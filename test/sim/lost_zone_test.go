@@ -110,9 +110,10 @@ func TestALostZoneFailsOverToItsFollowersAtOnce(t *testing.T) {
 		}
 		took := takeovers(s, ids, end)
 		checkSettled(t, s, seed)
-		for _, id := range ids { // Only another actor with its device numbers, or with its last room, keeps one from its follower.
+		for _, id := range ids { // Only another actor with its device numbers keeps one from its follower, unless that is full of others that it has followed.
 			had := slices.Concat(residents[of[id]], took[of[id]])
-			if len(took[of[id]]) < room && !slices.ContainsFunc(had, func(there string) bool { return spec.Slot(there) == spec.Slot(id) }) {
+			followed := slices.DeleteFunc(slices.Clone(took[of[id]]), func(there string) bool { return of[there] != of[id] })
+			if len(followed) < room && !slices.ContainsFunc(had, func(there string) bool { return spec.Slot(there) == spec.Slot(id) }) {
 				t.Errorf("seed %d: %s runs on %v, and %s has followed it", seed, id, s.Running(id), of[id])
 			}
 		}
@@ -142,19 +143,20 @@ func TestOnlyALostZonePassesTheLimitOnFailovers(t *testing.T) {
 	}
 }
 
-// censusAfter runs for a time, and counts the actors by state. One that starts on the target of its move counts as moving.
+// censusAfter runs for a time, and counts the actors by state. One that starts on the target of its move counts as moving, for a second.
 func censusAfter(s *Sim, d time.Duration) map[placement.State]int {
 	const step = 50 * time.Millisecond
-	census, moving := map[placement.State]int{}, map[string]bool{}
+	census, movingUntil := map[placement.State]int{}, map[string]time.Duration{}
 	for range d / step {
 		s.Run(step)
 		clear(census)
 		for id := range s.heads {
 			v, _ := s.leader.sched.View(s.now, id)
-			if moving[id] && v.State == placement.StateStarting {
+			if v.State == placement.StateMoving {
+				movingUntil[id] = s.now + time.Second
+			} else if v.State == placement.StateStarting && s.now < movingUntil[id] {
 				v.State = placement.StateMoving
 			}
-			moving[id] = v.State == placement.StateMoving
 			census[v.State]++
 		}
 	}

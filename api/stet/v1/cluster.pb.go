@@ -2601,8 +2601,10 @@ func (*KillProgramResponse) Descriptor() ([]byte, []int) {
 type DozeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// If not 0, the actor has a job, for which it must run again so soon.
-	WakeAfterMs   int64 `protobuf:"varint,2,opt,name=wake_after_ms,json=wakeAfterMs,proto3" json:"wake_after_ms,omitempty"`
+	// If not 0, the actor has a job or a timer, for which it must run again so soon.
+	WakeAfterMs int64 `protobuf:"varint,2,opt,name=wake_after_ms,json=wakeAfterMs,proto3" json:"wake_after_ms,omitempty"`
+	// For how long it will by then have done nothing that shows.
+	QuietMs       int64 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2649,13 @@ func (x *DozeRequest) GetId() string {
 func (x *DozeRequest) GetWakeAfterMs() int64 {
 	if x != nil {
 		return x.WakeAfterMs
+	}
+	return 0
+}
+
+func (x *DozeRequest) GetQuietMs() int64 {
+	if x != nil {
+		return x.QuietMs
 	}
 	return 0
 }
@@ -3388,10 +3397,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x12KillProgramRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x15\n" +
-	"\x13KillProgramResponse\"A\n" +
+	"\x13KillProgramResponse\"\\\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
-	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\"\x0e\n" +
+	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\x12\x19\n" +
+	"\bquiet_ms\x18\x03 \x01(\x03R\aquietMs\"\x0e\n" +
 	"\fDozeResponse\"'\n" +
 	"\x11AdmitLabelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +

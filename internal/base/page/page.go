@@ -53,6 +53,8 @@ type Space interface {
 	// Load passes every present page inside want to put exactly once, in the order
 	// that is fastest to fetch and from several goroutines. put must not keep p.
 	Load(ctx context.Context, want Ranges, put func(p []byte, off uint64) error) error
+	// Together returns want, and the other pages that fetching it brings at no further cost.
+	Together(want Ranges) Ranges
 }
 
 type widthKey struct{}
@@ -99,12 +101,6 @@ func await(ctx context.Context, key any) (done func()) {
 		return turn(ctx)
 	}
 	return func() {}
-}
-
-// Bundled is implemented by a Space that stores pages in bundles, which it can only fetch whole.
-type Bundled interface {
-	// Together returns want, and the other pages that fetching it brings at no further cost.
-	Together(want Ranges) Ranges
 }
 
 // A Source holds the spaces of one generation.

@@ -66,6 +66,14 @@ func NewBulkTransport(id Credentials, peer pki.Role) *http.Transport {
 	}
 }
 
+// PassOn readies a caller's request to be sent to a node. An opaque part of its URL would be sent in place
+// of the path, and HTTP/2 cannot carry an offer of another protocol, which a server is free to ignore.
+func PassOn(r *http.Request) {
+	r.URL.Opaque = ""
+	r.Header.Del("Connection")
+	r.Header.Del("Upgrade")
+}
+
 // ControllersURL is the base URL of calls made through [Controllers].
 const ControllersURL = "https://controllers"
 

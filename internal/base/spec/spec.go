@@ -48,8 +48,10 @@ type Actor struct {
 	Image string `json:"image,omitempty"`
 	// IdleAfter, if not 0, is how long the actor may be idle before it is suspended until the next request.
 	IdleAfter time.Duration `json:"idle_after,omitempty"`
-	// WakeAt, if set, is when a job needs it to run again after it last fell asleep.
+	// WakeAt, if set, is when a timer needs it to run again after it last fell asleep.
 	WakeAt time.Time `json:"wake_at,omitzero"`
+	// Quiet is for how long it will have done nothing that shows at WakeAt.
+	Quiet time.Duration `json:"quiet,omitempty"`
 	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
 	DurableReplies bool `json:"durable_replies,omitempty"`
 	// DurableConnections does so for all that it sends, and has every connection outlive a failover.

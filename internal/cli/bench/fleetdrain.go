@@ -32,7 +32,9 @@ func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Du
 	return f.disturb(ctx, "drain", workers, doomed, calm, func(others []*fleetAgent) error {
 		var next []string
 		for _, a := range others {
-			next = append(next, a.node)
+			if a.node != "" { // One that is starting has none.
+				next = append(next, a.node)
+			}
 		}
 		progress := func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) }
 		return f.Client.Drain(ctx, workers, progress, slices.Compact(slices.Sorted(slices.Values(next)))...)
@@ -95,6 +97,7 @@ func (f Fleet) disturb(ctx context.Context, name string, workers, doomed []strin
 		}
 		switch echo := echoes.of[a]; {
 		case killed && !undone:
+			t.add(a.Pace, "killed worker: longest wait for an echo or a reset (s)", echo.longest.Seconds())
 		case undone || turns.of[a].lost():
 			err = errors.Join(err, fmt.Errorf("%s was rolled back", a.Name))
 		case echo.err != nil:

@@ -80,13 +80,13 @@ func (e *echo) count(ctx context.Context, conn io.ReadWriter) error {
 			return err
 		}
 		var got uint64
-		if err := binary.Read(conn, binary.BigEndian, &got); err != nil {
+		err := binary.Read(conn, binary.BigEndian, &got)
+		if e.longest = max(e.longest, time.Since(began)); err != nil {
 			return err
 		}
 		if got != n {
 			return fmt.Errorf("%d came back as %d", n, got)
 		}
-		e.longest = max(e.longest, time.Since(began))
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
@@ -51,6 +53,16 @@ func (t *trial) age(ctx context.Context, a *Agent, count int) error {
 	return err
 }
 
+// storedPerLive returns what the store holds for each byte of the agents' state. Only a tenant with a limit is measured.
+func (t *trial) storedPerLive(ctx context.Context) (float64, error) {
+	var live int
+	for _, a := range t.agents {
+		live += (a.Load.MemoryMiB + a.Load.FilesMiB) << 20
+	}
+	quota, err := t.Client.SetQuota(ctx, spec.DefaultTenant, &v1.Amounts{StoredBytes: 1 << 50})
+	return float64(quota.GetUse().GetStoredBytes()) / float64(live), err
+}
+
 // weigh measures a running agent's stored bytes, garbage included, and then its cold restore.
 func (t *trial) weigh(ctx context.Context, a *Agent, label string) error {
 	for range samples {
@@ -61,7 +73,11 @@ func (t *trial) weigh(ctx context.Context, a *Agent, label string) error {
 		if problems := report.GetProblems(); len(problems) > 0 {
 			return fmt.Errorf("%s: %s", a.Name, problems[0])
 		}
-		t.add(a.Pace, "stored for each live byte"+label, float64(report.GetBytes())/float64((a.Load.MemoryMiB+a.Load.FilesMiB)<<20))
+		ratio, err := t.storedPerLive(ctx)
+		if err != nil {
+			return err
+		}
+		t.add(a.Pace, "stored for each live byte"+label, ratio)
 		t.add(a.Pace, "generations kept"+label, float64(report.GetGenerations()))
 	}
 	for range samples {

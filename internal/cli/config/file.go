@@ -40,7 +40,9 @@ type File struct {
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
 	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
-	HealthListen  string `yaml:"health-listen,omitempty" for:"controller egress gateway store worker" help:"host:port on which to answer /healthz and /livez in plain HTTP (default: none)"`
+	// HealthListen lets a probe that has no certificate ask. It is off because it opens a port to all who reach the host.
+	// Set it behind a balancer, or under Kubernetes. See journal/spot-notice.md.
+	HealthListen string `yaml:"health-listen,omitempty" for:"controller egress gateway store worker" help:"host:port on which to answer /healthz and /livez in plain HTTP (default: none)"`
 
 	Controllers     []string          `yaml:"controllers,omitempty" for:"controller egress gateway worker" help:"host:port of each controller"`
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`

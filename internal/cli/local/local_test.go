@@ -180,6 +180,17 @@ func TestFaultsOfEveryRole(t *testing.T) {
 	downLeavesNothing(t, c)
 }
 
+// The controllers call a dead node ready until they have missed it.
+func TestUpWaitsForTheSuccessorOfANodeThatHasJustDied(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	for _, node := range []string{"worker-1", "gateway-1", "store-2"} {
+		c.Run("fault", "wipe", node)
+		c.Run("up")
+		c.Run("node", "health", node)
+	}
+}
+
 func TestDownSavesActorsWhateverHasFailed(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2")

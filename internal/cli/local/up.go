@@ -203,7 +203,7 @@ func (c *cluster) client() (*client.Client, error) {
 	return client.New(conf)
 }
 
-// awaitReady waits until the controllers call all of the nodes ready.
+// awaitReady waits until the controllers call all of the nodes ready, and each says so itself.
 func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) error {
 	api, err := c.client()
 	if err != nil {
@@ -234,12 +234,14 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 		if slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Detail == trust.FromBackup }) {
 			return false, errFromBackup
 		}
-		waiting, why = strings.Join(unready(nodes, known), ", "), ""
+		waiting, why = strings.Join(unready(ctx, api, nodes, known), ", "), ""
 		return waiting == "", nil
 	})
 }
 
-func unready(nodes []node, known []*v1.Node) (list []string) {
+// unready also asks each node, as the controllers call one that has just died ready until they miss it.
+func unready(ctx context.Context, api *client.Client, nodes []node, known []*v1.Node) (list []string) {
+	var listed []node
 	for _, n := range nodes {
 		i := slices.IndexFunc(known, func(k *v1.Node) bool { return k.Name == n.name })
 		if n.role == pki.Egress && i < 0 { // It or the controllers may be of a release that lists none.
@@ -248,9 +250,17 @@ func unready(nodes []node, known []*v1.Node) (list []string) {
 			list = append(list, n.name)
 		} else if k := known[i]; !slices.Contains([]string{"ready", "draining", "drained"}, k.State) {
 			list = append(list, fmt.Sprintf("%s (%s)", n.name, strings.TrimSuffix(k.State+": "+k.Detail, ": ")))
+		} else if k.State == "ready" { // A worker may have been drained because it is sick.
+			listed = append(listed, n)
 		}
 	}
-	return list
+	if len(list) > 0 {
+		return list
+	}
+	if err := each(listed, func(n node) error { return api.Health(ctx, n.name) }); err != nil {
+		return []string{fmt.Sprintf("a node (%v)", err)}
+	}
+	return nil
 }
 
 func (c *cluster) wake(ctx context.Context, r Reporter) error {

@@ -117,7 +117,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer logs.CloseIdleConnections()
 	db := index.New(index.Config{
 		Name: config.Name, Dir: config.Dir, Advertise: config.Advertise, Controllers: config.Controllers, Client: clients.Controllers,
-		Peers: config.Peers, PeerListen: config.PeerListen, Etcd: config.Etcd, Identity: config.Identity,
+		Peers: config.Peers, PeerListen: config.PeerListen, Etcd: config.Etcd, Identity: config.Identity, Keys: keys,
 	})
 	link, voter := front.NewLink(clients.Controllers, db.Ready), front.NewVoter(config.Name, config.Advertise)
 	revocations := revocation.Lists{Store: store, Identity: config.Identity}
@@ -126,7 +126,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
 		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
 	})
-	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.Store.SecretKey})
+	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.Store.SecretKey, Share: front.NewShares()})
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -48,20 +45,38 @@ func askLeader[Req, Res any](ctx context.Context, method func(context.Context, *
 	return answer, err
 }
 
+// asTenant serves a call in the name of a valid token, and within its tenant's share of the controller.
+func (s *Server) asTenant(w http.ResponseWriter, r *http.Request, token *v1.AuthenticateRequest, serve func(tenant, http.ResponseWriter, *http.Request) error) {
+	holder, err := askLeader(r.Context(), s.control.Authenticate, token)
+	if err == nil && holder.TokenId == "" {
+		err = unsupported("E2B's protocol until its controllers are all upgraded")
+	}
+	if err != nil {
+		refuse(w, r, err)
+		return
+	}
+	s.share(w, r.WithContext(rpc.ForToken(r.Context(), holder.TokenId)), holder.Tenant, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := serve(tenant{s, holder.TokenId}, w, r); err != nil {
+			refuse(w, r, err)
+		}
+	}))
+}
+
 // withKey serves a call that needs a tenant's token.
 func (s *Server) withKey(serve func(tenant, *http.Request) (reply, error)) http.Handler {
-	return answering(func(r *http.Request) (reply, error) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key := address.Secret(r.Header.Get("X-Api-Key"))
 		if key == "" || len(key) > 256 || !utf8.ValidString(key) {
-			return reply{}, unauthenticated("no valid key in X-API-Key: set the variables that 'stet token create --e2b' prints")
+			refuse(w, r, unauthenticated("no valid key in X-API-Key: set the variables that 'stet token create --e2b' prints"))
+			return
 		}
-		holder, err := askLeader(r.Context(), s.control.Authenticate, &v1.AuthenticateRequest{Secret: key})
-		if err != nil {
-			return reply{}, err
-		} else if holder.TokenId == "" {
-			return reply{}, unsupported("E2B's protocol until its controllers are all upgraded")
-		}
-		return serve(tenant{s, holder.TokenId}, r.WithContext(rpc.ForToken(r.Context(), holder.TokenId)))
+		s.asTenant(w, r, &v1.AuthenticateRequest{Secret: key}, func(t tenant, w http.ResponseWriter, r *http.Request) error {
+			answer, err := serve(t, r)
+			if err == nil {
+				answer.ServeHTTP(w, r)
+			}
+			return err
+		})
 	})
 }
 
@@ -79,81 +94,51 @@ func sandboxOf(ctx context.Context) sandbox { return ctx.Value(sandboxKey{}).(sa
 // withAccessToken serves a call on the commands or files of a running sandbox, which h finds with [sandboxOf].
 func (s *Server) withAccessToken(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		id := r.Header.Get(address.SandboxHeader)
-		t, err := s.holder(r, id)
+		g, err := s.grantOf(r)
 		if err != nil {
 			refuse(w, r, err)
 			return
 		}
-		ctx := rpc.ForToken(r.Context(), t.token)
-		box, err := t.find(ctx, id)
-		if err == nil {
-			err = box.wake(ctx, r.URL.Path != "/health")
-		}
-		if isNotFound(err) {
-			err = notRunning(id)
-		}
-		user, _, _ := r.BasicAuth()
-		if box.user = cmp.Or(r.URL.Query().Get("username"), user, defaultUser); !utf8.ValidString(box.user) {
-			err = invalid("invalid user %.80q", box.user)
-		}
-		if err != nil {
-			refuse(w, r, err)
-			return
-		}
-		h.ServeHTTP(w, r.WithContext(context.WithValue(ctx, sandboxKey{}, box)))
+		s.asTenant(w, r, &v1.AuthenticateRequest{TokenId: g.token}, func(t tenant, w http.ResponseWriter, r *http.Request) error {
+			ctx := r.Context()
+			box, err := t.find(ctx, g.sandbox)
+			if err == nil {
+				err = box.wake(ctx, r.URL.Path != "/health")
+			}
+			if isNotFound(err) {
+				return notRunning(g.sandbox)
+			} else if err != nil {
+				return err
+			}
+			user, _, _ := r.BasicAuth()
+			if box.user = cmp.Or(r.URL.Query().Get("username"), user, defaultUser); !utf8.ValidString(box.user) {
+				return invalid("invalid user %.80q", box.user)
+			}
+			h.ServeHTTP(w, r.WithContext(context.WithValue(ctx, sandboxKey{}, box)))
+			return nil
+		})
 	})
 }
 
-// holder returns who was given the access token that a request shows, or is signed with.
-func (s *Server) holder(r *http.Request, sandbox string) (tenant, error) {
+// A grant has the IDs of the token and the sandbox that an access token was made for.
+type grant struct{ token, sandbox string }
+
+// grantOf checks the access token that a request shows, or is signed with.
+func (s *Server) grantOf(r *http.Request) (grant, error) {
+	sandbox, shown := r.Header.Get(address.SandboxHeader), r.Header.Get("X-Access-Token")
 	id, ok := address.ParseSandboxID(sandbox)
-	if !ok {
-		return tenant{}, invalid("invalid sandbox %.80q in %s", sandbox, address.SandboxHeader)
-	}
-	shown := r.Header.Get("X-Access-Token")
-	if shown == "" && r.URL.Path == "/files" && r.URL.Query().Has("signature") {
+	switch signed := shown == "" && r.URL.Path == "/files" && r.URL.Query().Has("signature"); {
+	case signed && sandbox == "":
+		return s.search(r)
+	case !ok:
+		return grant{}, invalid("invalid sandbox %.80q in %s", sandbox, address.SandboxHeader)
+	case signed:
 		return s.signer(r, id)
 	}
-	token, _, _ := strings.Cut(shown, ".")
-	if t := (tenant{s, token}); same(shown, t.accessToken(sandbox)) {
-		return t, nil
+	if token, _, _ := strings.Cut(shown, "."); same(shown, tenant{s, token}.accessToken(sandbox)) {
+		return grant{token, sandbox}, nil
 	}
-	return tenant{}, unauthenticated("X-Access-Token is not this sandbox's: connect to it again")
-}
-
-// signer checks a signed URL. That does not say which of the tenant's tokens it derives from, so each is tried.
-func (s *Server) signer(r *http.Request, id address.SandboxID) (tenant, error) {
-	box, err := s.findAnywhere(r.Context(), id)
-	if err != nil {
-		return tenant{}, err
-	}
-	tokens, err := s.stet.Tokens(r.Context(), cmp.Or(spec.Tenant(box.actor.Name), spec.DefaultTenant))
-	if err != nil {
-		return tenant{}, err
-	}
-	r.Header.Del("Authorization") // Only the user in the query is signed.
-	query, operation, until := r.URL.Query(), "read", ""
-	if r.Method == http.MethodPost {
-		operation = "write"
-	}
-	if strings.Contains(query.Get("username"), ":") { // It could stand for a part of the path.
-		return tenant{}, unauthenticated("invalid signature")
-	}
-	if query.Has("signature_expiration") {
-		until = ":" + query.Get("signature_expiration")
-		if seconds, err := strconv.ParseInt(until[1:], 10, 64); err != nil || seconds < time.Now().Unix() {
-			return tenant{}, unauthenticated("signature is already expired")
-		}
-	}
-	for _, token := range tokens {
-		t := tenant{s, token.Id}
-		sum := sha256.Sum256([]byte(strings.Join([]string{query.Get("path"), operation, query.Get("username"), t.accessToken(id.String())}, ":") + until))
-		if same(query.Get("signature"), "v1_"+base64.RawStdEncoding.EncodeToString(sum[:])) {
-			return t, nil
-		}
-	}
-	return tenant{}, unauthenticated("invalid signature")
+	return grant{}, unauthenticated("X-Access-Token is not this sandbox's: connect to it again")
 }
 
 // findAnywhere returns a sandbox of any tenant, as the controller sees it. Only who knows its secret name finds it.

@@ -139,17 +139,21 @@ func (t tenant) launch(ctx context.Context, template string, req *v1.ForkRequest
 		req.Name, req.Suspended = snapshots[0].Name, snapshots[0].Spec.Labels[rebootsLabel] != ""
 		return t.stet.ForkWith(ctx, req)
 	}
-	image := template
 	if spec.ValidateName(template) == nil {
 		req.Template = template
 		if a, err := t.stet.ForkWith(ctx, req); !isNotFound(err) {
 			return a, err
 		}
-		if template == defaultTemplate {
-			image = ""
-		} else if _, err := t.stet.Image(ctx, template); isNotFound(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
-			// A bare word is never sought in a registry, where anyone may have taken the name of one of E2B's templates.
-			return nil, rpc.Errorf(connect.CodeNotFound, "template %q was not found: name a snapshot, a shared actor, an image's id, or a reference with a tag", template)
+	}
+	image := template
+	if template == defaultTemplate {
+		image = ""
+	} else if !strings.ContainsAny(template, ":/") {
+		// A bare word is never sought in a registry, where anyone may have taken the name of one of E2B's templates.
+		if _, err := t.stet.Image(ctx, template); isNotFound(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
+			return nil, rpc.Errorf(connect.CodeNotFound, "template %.80q was not found: name a snapshot, a shared actor, an image's id, or a reference with a tag", template)
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{

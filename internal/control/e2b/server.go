@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
@@ -23,7 +25,12 @@ type Config struct {
 	Address string
 	// Secret is that of its key to the store, from which sandboxes' access tokens derive.
 	Secret string
+	// Share bounds the memory that a tenant's calls take here, before and beside those that they make of the front.
+	Share Share
 }
+
+// A Share has h serve a tenant's call, unless that has too many under way.
+type Share func(w http.ResponseWriter, r *http.Request, tenant string, h http.Handler)
 
 // A Server answers E2B's packages.
 type Server struct {
@@ -31,6 +38,9 @@ type Server struct {
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	secret      string
+	share       Share
+	// signers and searches give turns at checking signed URLs.
+	signers, searches *semaphore.Weighted
 }
 
 // New returns a server without connecting.
@@ -43,7 +53,10 @@ func New(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{stet, controllers, stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL), c.Secret}, nil
+	return &Server{
+		stet: stet, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		secret: c.Secret, share: c.Share, signers: semaphore.NewWeighted(maxSigners), searches: semaphore.NewWeighted(1),
+	}, nil
 }
 
 // Close drops its connections.
@@ -54,13 +67,14 @@ func (s *Server) Close() {
 
 // Before returns a handler that serves all under [address.Path], and leaves the rest to next.
 func (s *Server) Before(next http.Handler) http.Handler {
-	own := http.StripPrefix(address.Path, s.routes())
+	routes := s.routes()
+	own := http.StripPrefix(address.Path, routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasPrefix(r.URL.Path, address.Path+"/"):
 			own.ServeHTTP(w, r)
-		case r.URL.Path == "/files": // Under E2B_SANDBOX_URL the packages sign URLs that name no sandbox.
-			refuse(w, r, unsupported("signed URLs unless its gateway has a domain and HTTPS"))
+		case r.URL.Path == "/files": // Under E2B_SANDBOX_URL the packages sign URLs without its path.
+			routes.ServeHTTP(w, r)
 		default:
 			next.ServeHTTP(w, r)
 		}

@@ -18,7 +18,7 @@ import (
 // A leader has an index, which hears of releases only at a sync.
 type leader struct {
 	index    *[]*Note
-	released []string
+	released []*Note
 	deposed  bool
 	review   func([]Event, bool)
 }
@@ -27,12 +27,12 @@ func (l *leader) Sync(context.Context) error {
 	if l.deposed {
 		return errors.New("deposed")
 	}
-	*l.index = slices.DeleteFunc(*l.index, func(n *Note) bool { return slices.Contains(l.released, n.Key) })
+	*l.index = slices.DeleteFunc(*l.index, func(n *Note) bool { return slices.Contains(l.released, n) })
 	l.released = nil
 	return nil
 }
 
-func (l *leader) Release(keys []string)                                { l.released = append(l.released, keys...) }
+func (l *leader) Release(notes []*Note)                                { l.released = append(l.released, notes...) }
 func (l *leader) Review(last []Event, use bool)                        { l.review(last, use) }
 func (*leader) Measure(context.Context, string, bool) (Reading, error) { return Reading{}, nil }
 func (*leader) Yield(context.Context)                                  {}
@@ -112,7 +112,6 @@ func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 				for range r.IntN(20) {
 					made++
 					n := noteOf(made, fmt.Sprint(made%7), Update)
-					n.Indexed = true
 					*index, now.notes = append(*index, n), append(now.notes, n)
 				}
 			default:
@@ -226,5 +225,19 @@ func BenchmarkAZonesFailover(b *testing.B) {
 	}
 	for record(150_000); b.Loop(); {
 		record(50_000)
+	}
+}
+
+func TestADrainThatANewLeaderNotesAgainHasOneRecord(t *testing.T) {
+	store := blobtest.NewMemory()
+	for i, call := range []string{"first", "first", "second", "", ""} {
+		w, n := writer{log: log{store, "acme"}, source: &leader{index: new([]*Note)}}, noteOf(i, "a", Drain)
+		n.Call = call
+		if _, err := w.write(t.Context(), []*Note{n}, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if records := all(t, store); len(records) != 4 || records[1].By != "2" {
+		t.Errorf("the records are %+v", records)
 	}
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -68,7 +66,7 @@ func NewKeeper(ctx context.Context, store blob.Store, source Source) *Keeper {
 func (k *Keeper) Add(n Note) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	q := k.queueLocked(cmp.Or(spec.Tenant(n.Name), spec.DefaultTenant))
+	q := k.queueLocked(n.Tenant())
 	q.notes = append(q.notes, &n)
 	k.wakeLocked(q)
 }

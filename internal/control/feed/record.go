@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -74,12 +75,17 @@ type Event struct {
 	CPUs   float64 `json:"cpus,omitempty"`
 }
 
+// Tenant returns the one whose feed it belongs in.
+func (e Event) Tenant() string { return cmp.Or(spec.Tenant(e.Name), spec.DefaultTenant) }
+
 // A Note is an event on its way to the feed.
 type Note struct {
 	Event
-	// Keys are unique, and sort in the order of the notes. Indexed says that the index holds this one, or is about to.
-	Key     string `json:"key"`
-	Indexed bool   `json:"indexed"`
+	// Keys are unique, and sort in the order of the notes.
+	Key string `json:"key"`
+	// Node is where the actor has begun to run. Call names the call that has asked for a drain.
+	Node string `json:"node,omitempty"`
+	Call string `json:"call,omitempty"`
 	// Found says that the leader has found the actor in this state, which an earlier one may have recorded.
 	Found bool `json:"found,omitempty"`
 	// Meter is the last reading of an instance that is about to be killed.
@@ -98,6 +104,9 @@ type Record struct {
 	// Asked is the request that has yet to have an outcome.
 	Asked Kind   `json:"asked,omitempty"`
 	Asker string `json:"asker,omitempty"`
+	// Node is where it runs, and Call is that of its last drain.
+	Node string `json:"node,omitempty"`
+	Call string `json:"call,omitempty"`
 	// Disk is what its files took at its last commit.
 	Disk int64 `json:"disk,omitempty"`
 	// Use is all so far. It includes Lost, which was recorded and then lost to the head, as of the meter of the epoch Metered.
@@ -123,7 +132,10 @@ func follow(last Record, n Note) (Record, bool) {
 		r.Asked, r.Asker = "", "" // It has long failed.
 		return r, last.Actor != ""
 	}
-	if n.Kind.IsRequest() {
+	if n.Call != "" && n.Call == last.Call {
+		return r, false
+	}
+	if r.Call = cmp.Or(n.Call, r.Call); n.Kind.IsRequest() {
 		if goals[n.Kind] != "" {
 			r.Asked, r.Asker = n.Kind, r.By
 		}
@@ -136,7 +148,9 @@ func follow(last Record, n Note) (Record, bool) {
 		r.Asked, r.Asker = "", ""
 	}
 	known := last.State == n.Kind && (n.Kind != Running || n.Epoch <= last.Entered) || last.Actor == "" && n.Kind == Removed
-	r.Entered = n.Epoch
+	if r.Entered, r.Node = n.Epoch, ""; n.Kind == Running {
+		r.Node = n.Node
+	}
 	return r, !n.Found || !known
 }
 
@@ -161,6 +175,15 @@ func (r *Record) measure(now Reading, noted *heads.Meter) {
 	for _, l := range h.Losses {
 		if asked := r.Cause == string(Rollback) || r.Cause == string(Restart); r.Kind == Running && l.Epoch+1 == r.Epoch && !asked {
 			r.By, r.Cause = Itself, "failover"
+		}
+	}
+}
+
+// countEnded raises the use to the last that its worker has stored of an instance which has ended.
+func (r *Record) countEnded(epoch uint64, samples []Sample) {
+	for _, s := range samples {
+		if s.Actor == r.Actor && s.Meter.Epoch == epoch {
+			r.count(s.Meter)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +20,8 @@ const maxBatch, maxReads = 1024, 16
 type Source interface {
 	// Sync returns once the index has all notes and releases so far, and this controller is known to have led after the call.
 	Sync(ctx context.Context) error
-	// Release takes notes out of the index.
-	Release(keys []string)
+	// Release takes a tenant's oldest notes, of which there is at least one, out of the index.
+	Release(notes []*Note)
 	// Measure reads an actor's head and, if live is set, asks its worker.
 	Measure(ctx context.Context, actor string, live bool) (Reading, error)
 	// Review is given the last events of actors. It notes those that are gone and, if use is set, the use of the others.
@@ -84,11 +85,12 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 		}
 		return w.release(notes), nil
 	}
-	drafts := w.draft(notes, nil)
+	left := map[string][]Sample{}
+	drafts := w.draft(notes, nil, left)
 	if len(drafts) == 0 {
 		return w.release(notes), nil
 	}
-	readings, err := w.measure(ctx, drafts)
+	readings, err := w.measure(ctx, drafts, left)
 	if err != nil {
 		return 0, err
 	}
@@ -97,7 +99,7 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 	if err := w.source.Sync(ctx); err != nil {
 		return 0, err
 	}
-	records := w.draft(notes, readings)
+	records := w.draft(notes, readings, left)
 	if len(t.Recent) >= segment { // This visits every actor, and so is done once for each segment.
 		t.Settled = t.end()
 		for _, r := range w.last {
@@ -118,8 +120,8 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 	return w.release(notes), nil
 }
 
-// draft returns the records that the notes make.
-func (w *writer) draft(notes []*Note, readings map[string]Reading) (records []Record) {
+// draft returns the records that the notes make. Left has the samples of each worker on which an instance has ended, and gets a key for any that it lacks.
+func (w *writer) draft(notes []*Note, readings map[string]Reading, left map[string][]Sample) (records []Record) {
 	changed := map[string]Record{}
 	for _, n := range notes {
 		last, ok := changed[n.Actor]
@@ -131,6 +133,12 @@ func (w *writer) draft(notes []*Note, readings map[string]Reading) (records []Re
 			continue
 		}
 		r.Number = w.applied + uint64(len(records)) + 1
+		if last.Node != "" && (r.State != Running || r.Entered != last.Entered) {
+			samples, known := left[last.Node]
+			if r.countEnded(last.Entered, samples); !known {
+				left[last.Node] = nil
+			}
+		}
 		r.measure(readings[n.Actor], n.Meter)
 		if records, changed[n.Actor] = append(records, r), r; r.Kind == Removed {
 			changed[n.Actor] = Record{}
@@ -139,7 +147,7 @@ func (w *writer) draft(notes []*Note, readings map[string]Reading) (records []Re
 	return records
 }
 
-func (w *writer) measure(ctx context.Context, drafts []Record) (map[string]Reading, error) {
+func (w *writer) measure(ctx context.Context, drafts []Record, left map[string][]Sample) (map[string]Reading, error) {
 	live := map[string]bool{}
 	for _, r := range drafts {
 		live[r.Actor] = live[r.Actor] || r.State == Running && r.Kind != Running
@@ -148,6 +156,15 @@ func (w *writer) measure(ctx context.Context, drafts []Record) (map[string]Readi
 	readings := map[string]Reading{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReads)
+	for _, node := range slices.Collect(maps.Keys(left)) {
+		group.Go(func() error {
+			samples, err := readMeters(ctx, w.log.store, node)
+			mu.Lock()
+			defer mu.Unlock()
+			left[node] = samples
+			return err
+		})
+	}
 	for id, live := range live {
 		group.Go(func() error {
 			r, err := w.source.Measure(ctx, id, live)
@@ -161,15 +178,7 @@ func (w *writer) measure(ctx context.Context, drafts []Record) (map[string]Readi
 }
 
 func (w *writer) release(notes []*Note) int {
-	var keys []string
-	for _, n := range notes {
-		if n.Indexed {
-			keys = append(keys, n.Key)
-		}
-	}
-	if len(keys) > 0 {
-		w.source.Release(keys)
-	}
+	w.source.Release(notes)
 	return len(notes)
 }
 

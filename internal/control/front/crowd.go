@@ -41,6 +41,11 @@ func crowdFor(memory int) *crowd {
 	return newCrowd(calls, calls/callsPerHeavy)
 }
 
+// NewShares returns what holds the calls of a handler outside the front to the same bounds, with places of their own.
+func NewShares() func(w http.ResponseWriter, r *http.Request, tenant string, h http.Handler) {
+	return crowdFor(fair.Memory()).serve
+}
+
 func newCrowd(calls, heavy int) *crowd {
 	return &crowd{fair.Places{Total: calls}, fair.Places{Total: heavy}}
 }

@@ -106,6 +106,7 @@ func (s *Link) toLeader(w http.ResponseWriter, r *http.Request) {
 		FlushInterval: -1,
 		ErrorLog:      rpc.DebugLog(),
 		Rewrite: func(p *httputil.ProxyRequest) {
+			rpc.PassOn(p.Out)
 			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
 			p.Out.Header.Set(callerHeader, string(caller.Of(ctx).Role)+" "+caller.Of(ctx).Node)
 			p.Out.Header.Set(tokenHeader, caller.Of(ctx).Token)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -58,7 +60,16 @@ func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// toController passes a call on, once. It has its own credentials, and the path keeps it from all that the gateway's would open.
+// anonymous checks servers as its identity does, and does not show that.
+type anonymous struct{ identity *pki.Identity }
+
+func (a anonymous) ClientTLS(peer pki.Role) *tls.Config {
+	c := a.identity.ClientTLS(peer)
+	c.Certificates = nil
+	return c
+}
+
+// toController passes a call on, once, with no credentials but its own.
 func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 	if e.origins.schemeOf(r) != "https" {
 		e.fail(w, r, refusal{http.StatusForbidden, "calls with a key need HTTPS: use the variables from stet token create --e2b"})
@@ -68,7 +79,11 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 	defer e.busy.Add(-1)
 	base, _ := url.Parse(rpc.ControllersURL + address.Path) // It is a constant.
 	proxy := httputil.ReverseProxy{
-		Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(base) }, Transport: e, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(base)
+			rpc.PassOn(p.Out)
+		},
+		Transport: rotating{e.relayed}, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			http.Error(w, "stet: the controller gave no reply, and may have received the call", http.StatusBadGateway)
 		},
@@ -76,12 +91,14 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 	proxy.ServeHTTP(w, r)
 }
 
-// RoundTrip sends a request to a controller, and prefers another after a failure.
-func (e *e2bHosts) RoundTrip(r *http.Request) (*http.Response, error) {
+// rotating sends each request to a controller, and prefers another after a failure.
+type rotating struct{ *rpc.Controllers }
+
+func (c rotating) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.RequestURI = ""
-	res, err := e.controllers.Do(r)
+	res, err := c.Do(r)
 	if err != nil && r.Context().Err() == nil {
-		e.controllers.Rotate()
+		c.Rotate()
 	}
 	return res, err
 }
@@ -129,7 +146,7 @@ func (e *e2bHosts) ask(ctx context.Context, label string) (status int, answer []
 		if err != nil {
 			return retry.Stop(err)
 		}
-		res, err := e.RoundTrip(req)
+		res, err := rotating{e.controllers}.RoundTrip(req)
 		if err != nil {
 			return err
 		}

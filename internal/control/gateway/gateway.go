@@ -64,6 +64,8 @@ type gateway struct {
 	log         *log.Logger
 	reach       reach
 	origins     origins
+	// relayed carries users' own calls to the controllers, and shows no certificate.
+	relayed *rpc.Controllers
 	// loaded says that every route has been received once.
 	loaded atomic.Bool
 	// watching says that a controller is telling of changes.
@@ -116,13 +118,18 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer controllers.Close()
+	relayed, err := rpc.NewControllers(anonymous{config.Identity}, config.Controllers)
+	if err != nil {
+		return err
+	}
+	defer relayed.Close()
 	lasting, stop := context.WithCancelCause(tunnel.WithRoom(context.WithoutCancel(ctx), tunnel.FreeRoom))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
 		retained: tunnel.RetentionPool{Size: fair.Memory() / 8}, prefix: tunnel.NewGateway(),
 		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},
 		backlogs: tunnel.Backlogs(fair.Memory() / 4), uploads: tunnel.Backlogs(fair.Memory() / 8),
-		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		controllers: controllers, relayed: relayed, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, workers: map[string]bool{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
 		reach: reach{ctx: ctx, since: map[string]time.Time{}},

@@ -150,5 +150,5 @@ func (db *DB) stand(ctx context.Context, c Candidate) error {
 		end(errors.New("the leader's place has lapsed"))
 	}()
 	go func() { end(cmp.Or(db.awaitChange(ctx, won.Header.Revision), errDeposed)) }()
-	return c.Lead(ctx, &Writer{db, won.Header.Revision})
+	return c.Lead(ctx, &Writer{db: db, revision: won.Header.Revision})
 }

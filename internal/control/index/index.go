@@ -17,6 +17,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // Config describes one controller's access to etcd.
@@ -32,6 +33,8 @@ type Config struct {
 	// Etcd, if it has endpoints, is used in place of the embedded one.
 	Etcd     Etcd
 	Identity *pki.Identity
+	// Keys are the cluster's.
+	Keys *keyring.Cluster
 }
 
 // Etcd says how to reach the user's own etcd.

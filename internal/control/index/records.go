@@ -9,6 +9,8 @@ import (
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // The keys in etcd. Those under indexPrefix hold JSON.
@@ -18,15 +20,17 @@ const (
 	// requestKeys lie outside the index, so that a new leader grants leases before it has read them.
 	requestKeys = "/stet/v1/requests/"
 
-	actorKeys   = indexPrefix + "actors/"
-	workerKeys  = indexPrefix + "workers/"
-	leaseKeys   = indexPrefix + "leases/"
-	memberKeys  = indexPrefix + "members/"
-	noteKeys    = indexPrefix + "notes/"
-	haltedKey   = indexPrefix + "halted"
-	serialKey   = indexPrefix + "serial"
-	recoveryKey = indexPrefix + "recovery"
-	completeKey = indexPrefix + "complete"
+	actorKeys    = indexPrefix + "actors/"
+	workerKeys   = indexPrefix + "workers/"
+	leaseKeys    = indexPrefix + "leases/"
+	memberKeys   = indexPrefix + "members/"
+	noteKeys     = indexPrefix + "bundles/"
+	releasedKeys = indexPrefix + "released/"
+	haltedKey    = indexPrefix + "halted"
+	serialKey    = indexPrefix + "serial"
+	recoveryKey  = indexPrefix + "recovery"
+	completeKey  = indexPrefix + "complete"
+	wrappedKey   = indexPrefix + "key"
 )
 
 const (
@@ -52,19 +56,23 @@ type Member struct {
 type Contents struct {
 	placement.Index
 	Members []Member
-	// Notes may have yet to reach their feeds.
-	Notes []feed.Note
+	// Notes may have yet to reach their feeds. Released has, by tenant, the key of a note up to which all have.
+	Notes    map[string]Notes
+	Released map[string]string
 	// Complete says that every head in the store has its record.
 	Complete bool
 	// Recovery names the last recovery of the store since which all heads have been looked at.
 	Recovery string
 	serial   uint64
+	// loaded becomes Actors, which would be copied each time that it grew. Stripped deletes the records that are left out.
+	loaded   []*placement.Record
+	stripped []Write
 }
 
-func (x *Contents) add(key string, value []byte) error {
+func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 	switch {
 	case strings.HasPrefix(key, actorKeys):
-		return appendJSON(&x.Actors, value)
+		return x.addActor(cipher, value)
 	case strings.HasPrefix(key, workerKeys):
 		return appendJSON(&x.Nodes, value)
 	case strings.HasPrefix(key, leaseKeys):
@@ -72,7 +80,9 @@ func (x *Contents) add(key string, value []byte) error {
 	case strings.HasPrefix(key, memberKeys):
 		return appendJSON(&x.Members, value)
 	case strings.HasPrefix(key, noteKeys):
-		return appendJSON(&x.Notes, value)
+		return setJSON(&x.Notes, key[len(noteKeys):], value)
+	case strings.HasPrefix(key, releasedKeys):
+		return setJSON(&x.Released, key[len(releasedKeys):], value)
 	case key == haltedKey:
 		return json.Unmarshal(value, &x.Halted)
 	case key == serialKey:
@@ -88,6 +98,16 @@ func (x *Contents) add(key string, value []byte) error {
 func appendJSON[T any](list *[]T, data []byte) error {
 	*list = append(*list, *new(T))
 	return json.Unmarshal(data, &(*list)[len(*list)-1])
+}
+
+func setJSON[T any](m *map[string]T, key string, data []byte) error {
+	if *m == nil {
+		*m = map[string]T{}
+	}
+	var value T
+	err := json.Unmarshal(data, &value)
+	(*m)[key] = value
+	return err
 }
 
 // A Write changes one key.
@@ -131,11 +151,37 @@ func PutRequest(e ledger.Entry, tied bool) Write {
 // DeleteRequest forgets a call.
 func DeleteRequest(key string) Write { return Write{key: requestKeys + key} }
 
-// PutNote keeps a note for a feed, in one transaction with the next write.
-func PutNote(n feed.Note) Write { return Write{key: noteKeys + n.Key, value: n, tied: true} }
+// Notes are those under one key. They are stored compressed.
+type Notes []feed.Note
 
-// DeleteNote forgets one.
-func DeleteNote(key string) Write { return Write{key: noteKeys + key} }
+// MarshalJSON implements [json.Marshaler].
+func (n *Notes) MarshalJSON() ([]byte, error) {
+	record, err := format.EncodeRecord([]feed.Note(*n))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(record)
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (n *Notes) UnmarshalJSON(data []byte) error {
+	var record []byte
+	if err := json.Unmarshal(data, &record); err != nil {
+		return err
+	}
+	return format.DecodeRecord(record, (*[]feed.Note)(n))
+}
+
+// PutNotes keeps notes for their feeds, in one transaction with the next write. They may grow until the commit begins.
+func PutNotes(key string, notes *Notes) Write {
+	return Write{key: noteKeys + key, value: notes, tied: true}
+}
+
+// DeleteNotes forgets them.
+func DeleteNotes(key string) Write { return Write{key: noteKeys + key} }
+
+// PutReleased sets a tenant's entry in the Released of [Contents].
+func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + tenant, value: key} }
 
 // PutRecovery sets the Recovery of [Contents].
 func PutRecovery(name string) Write { return Write{key: recoveryKey, value: name} }

@@ -14,7 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +22,7 @@ func must(t *testing.T, err error) {
 }
 
 // openAlone opens an embedded etcd of one member, which lasts as long as the context.
-func openAlone(t *testing.T) (context.Context, *DB) {
+func openAlone(t testing.TB) (context.Context, *DB) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	address := free.Addr().String()

@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 var errDeposed = errors.New("another controller leads")
@@ -20,6 +24,10 @@ type Writer struct {
 	db *DB
 	// revision is that at which the leader's key was made.
 	revision int64
+	// wrapped is the index's key, and storedBy the ID of the cluster's key under which etcd has it. Cipher is set once it has.
+	wrapped  keyring.Wrapped
+	storedBy string
+	cipher   atomic.Pointer[keyring.Cipher]
 }
 
 // whileLeading begins a transaction that does nothing once the leader's key is another.
@@ -27,8 +35,11 @@ func (w *Writer) whileLeading(ctx context.Context) clientv3.Txn {
 	return w.db.etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", w.revision))
 }
 
-// Load reads the index.
+// Load reads the index. It fails with [keyring.ErrNoKey] if the controller cannot decrypt that.
 func (w *Writer) Load(ctx context.Context) (*Contents, error) {
+	if err := w.loadKey(ctx); err != nil {
+		return nil, fmt.Errorf("load index: %w", err)
+	}
 	// No lease is granted meanwhile, and decoding the actors is most of the work. IDs begin with a random hex digit.
 	const splits = "2468ace"
 	var group errgroup.Group
@@ -41,7 +52,8 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 		if i < len(splits) {
 			to = actorKeys + splits[i:i+1]
 		}
-		group.Go(func() error { return w.scanRange(ctx, from, to, parts[i].add) })
+		add := func(kv *mvccpb.KeyValue) error { return parts[i].add(w.cipher.Load(), string(kv.Key), kv.Value) }
+		group.Go(func() error { return w.scanRange(ctx, from, to, add) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("load index: %w", err)
@@ -49,18 +61,30 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	// The actors' keys come before all others.
 	x := &parts[len(splits)]
 	for _, part := range parts[:len(splits)] {
-		x.Actors = append(x.Actors, part.Actors...)
+		x.loaded, x.stripped = append(x.loaded, part.loaded...), append(x.stripped, part.stripped...)
 	}
-	return x, nil
+	x.Actors = make([]placement.Record, len(x.loaded))
+	for i, r := range x.loaded {
+		x.Actors[i] = *r
+	}
+	if len(x.stripped) == 0 {
+		return x, nil
+	}
+	x.Complete = false
+	return x, w.Commit(ctx, append([]Write{{key: completeKey}}, x.stripped...))
 }
 
 // LoadRequests reads what earlier leaders have stored of the calls with a request id.
 func (w *Writer) LoadRequests(ctx context.Context) (entries []ledger.Entry, err error) {
-	err = w.scanRange(ctx, requestKeys, clientv3.GetPrefixRangeEnd(requestKeys), func(_ string, value []byte) error { return appendJSON(&entries, value) })
+	err = w.scanRange(ctx, requestKeys, clientv3.GetPrefixRangeEnd(requestKeys), func(kv *mvccpb.KeyValue) error {
+		e, err := decodeRequest(w.cipher.Load(), kv.Value)
+		entries = append(entries, e)
+		return err
+	})
 	return entries, err
 }
 
-func (w *Writer) scanRange(ctx context.Context, from, to string, each func(key string, value []byte) error) error {
+func (w *Writer) scanRange(ctx context.Context, from, to string, each func(*mvccpb.KeyValue) error) error {
 	for {
 		call, cancel := context.WithTimeout(ctx, etcdTimeout)
 		page, err := w.db.etcd.Get(call, from, clientv3.WithRange(to), clientv3.WithLimit(5000))
@@ -69,7 +93,7 @@ func (w *Writer) scanRange(ctx context.Context, from, to string, each func(key s
 			return err
 		}
 		for _, kv := range page.Kvs {
-			if err := each(string(kv.Key), kv.Value); err != nil {
+			if err := each(kv); err != nil {
 				return fmt.Errorf("%s: %w", kv.Key, err)
 			}
 			from = string(kv.Key) + "\x00"
@@ -98,24 +122,28 @@ func (w *Writer) Commit(ctx context.Context, entries []Write) error {
 				ops = append(ops, clientv3.OpDelete(e.key))
 				continue
 			}
-			data, err := json.Marshal(e.value)
+			data, err := json.Marshal(encrypt(w.cipher.Load(), e.value))
 			if err != nil {
 				return err
 			}
 			ops, size = append(ops, clientv3.OpPut(e.key, string(data))), size+len(data)
 		}
-		call, cancel := context.WithTimeout(ctx, etcdTimeout)
-		res, err := w.whileLeading(call).Then(ops...).Commit()
-		cancel()
-		switch {
-		case err != nil:
-			return fmt.Errorf("write index: %w", err)
-		case !res.Succeeded:
-			return errDeposed
-		case len(entries) == 0:
-			return nil
+		if err := w.transact(ctx, ops); err != nil || len(entries) == 0 {
+			return err
 		}
 	}
+}
+
+func (w *Writer) transact(ctx context.Context, ops []clientv3.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	res, err := w.whileLeading(ctx).Then(ops...).Commit()
+	if err != nil {
+		return fmt.Errorf("write index: %w", err)
+	} else if !res.Succeeded {
+		return errDeposed
+	}
+	return nil
 }
 
 // Empty deletes the index and the request ids.

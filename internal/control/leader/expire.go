@@ -115,6 +115,7 @@ func (rp reaper) expire(id string) {
 				rp.t.sched.Resume(id)
 			}
 		case h.Spec.SuspendAtExpiry && v.Phase != placement.Running:
+			tx.Pause(id)
 			rp.t.sched.Respec(id, h.Spec)
 		case h.Spec.SuspendAtExpiry && v.Busy:
 			rp.t.lifetimes.due.Set(id, now+expireEvery)

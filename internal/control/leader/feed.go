@@ -24,9 +24,6 @@ import (
 )
 
 const (
-	// Once the index holds maxIndexed notes, those of states and drains wait in a backlog. It gets them backlogStep at a time,
-	// which is one transaction, so that leases and a mass failover never wait for more.
-	maxIndexed, backlogStep = 1000, 100
 	// yieldFor bounds how long feeds wait for the end of a mass failover.
 	yieldFor = 2 * time.Minute
 	// meterTimeout bounds the wait for a worker's reading. The head's then does.
@@ -39,16 +36,15 @@ type noter struct {
 	keeper *feed.Keeper
 	// suffix sets this term's keys apart.
 	suffix string
-	// backlogged tells that the backlog has grown.
-	backlogged chan struct{}
 
 	// The term's lock guards the rest.
-	count   uint64
-	indexed int
-	seen    map[string]notedState
-	// backlog has the keys of the notes that the index has yet to get, in order, and unsent those of the notes that are not released.
-	backlog []string
-	unsent  map[string]feed.Note
+	count uint64
+	seen  map[string]notedState
+	// bundles has, by their keys, where the index holds the notes that are not released.
+	bundles map[string]*bundle
+	// found has, by actor, the notes of states that the term has found, until they are released or indexed.
+	// The next leader would find those too, unless another note follows.
+	found map[string]*feed.Note
 	// owed has the actors that were found running and have no note yet, until compared is set.
 	owed     []string
 	compared bool
@@ -60,63 +56,55 @@ type noter struct {
 type notedState struct {
 	state      feed.Kind
 	epoch      uint64
+	node       string
 	left, owed bool
 }
 
 // newNoter carries on with the notes that earlier leaders have left in the index.
-func newNoter(t *Term, actors int, left []feed.Note) *noter {
-	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, actors), indexed: len(left)}
-	n.backlogged, n.unsent = make(chan struct{}, 1), map[string]feed.Note{}
+func newNoter(t *Term, x *index.Contents) *noter {
+	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, len(x.Actors))}
+	n.bundles, n.found = map[string]*bundle{}, map[string]*feed.Note{}
 	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
+	left := n.recall(x)
 	slices.SortFunc(left, func(a, b feed.Note) int { return strings.Compare(a.Key, b.Key) })
 	for _, note := range left {
-		number, _, _ := strings.Cut(note.Key, "-")
-		n.count, _ = strconv.ParseUint(number, 16, 64)
 		n.keeper.Add(note)
 	}
 	return n
 }
 
+// keyLocked returns a key that sorts after all earlier ones.
+func (n *noter) keyLocked() string {
+	n.count++
+	return fmt.Sprintf("%012x-%s", n.count, n.suffix)
+}
+
+func (n *noter) countPast(key string) {
+	digits, _, _ := strings.Cut(key, "-")
+	number, _ := strconv.ParseUint(digits, 16, 64)
+	n.count = max(n.count, number)
+}
+
 // FeedGrown is [feed.Keeper.Grown].
 func (t *Term) FeedGrown(tenant string) <-chan struct{} { return t.notes.keeper.Grown(tenant) }
 
+// addLocked has a note recorded that a later leader can make again.
 func (n *noter) addLocked(note feed.Note) {
-	n.count++
-	switch note.Key = fmt.Sprintf("%012x-%s", n.count, n.suffix); {
-	case !note.Indexed:
-	case note.Kind.IsRequest() && note.Kind != feed.Drain, n.indexed < maxIndexed && len(n.backlog) == 0:
-		n.indexLocked(note)
-	default:
-		n.backlog, n.unsent[note.Key] = append(n.backlog, note.Key), note
-		chans.Signal(n.backlogged)
+	if note.Key = n.keyLocked(); note.Found {
+		n.found[note.Actor] = &note
 	}
 	n.keeper.Add(note)
 }
 
-func (n *noter) indexLocked(note feed.Note) {
-	n.indexed++
-	n.t.queueLocked(index.PutNote(note))
-}
-
-// sendBacklog gives the index a step of the backlog whenever it has taken the last, until the term ends.
-func (n *noter) sendBacklog() {
-	for chans.Await(n.t.ctx, n.backlogged) == nil {
-		n.t.do(func(time.Duration) { n.stepLocked() })
-		_ = n.t.Sync(n.t.ctx) // It fails only with the term.
+// keepLocked has one recorded even if this leader dies.
+func (n *noter) keepLocked(note feed.Note) {
+	if found := n.found[note.Actor]; found != nil {
+		delete(n.found, note.Actor)
+		n.indexLocked(*found)
 	}
-}
-
-func (n *noter) stepLocked() {
-	step := n.backlog[:min(backlogStep, len(n.backlog))]
-	for _, key := range step {
-		if note, ok := n.unsent[key]; ok {
-			delete(n.unsent, key)
-			n.indexLocked(note)
-		}
-	}
-	if n.backlog = n.backlog[len(step):]; len(n.backlog) > 0 {
-		chans.Signal(n.backlogged)
-	}
+	note.Key = n.keyLocked()
+	n.indexLocked(note)
+	n.keeper.Add(note)
 }
 
 func eventOf(v placement.View, kind feed.Kind) feed.Event {
@@ -131,13 +119,20 @@ func (tx Tx) Note(id string, kind feed.Kind, by string) { tx.NoteEnd(id, kind, b
 
 // NoteEnd is Note for a request that kills an instance, with its last [Term.Meter].
 func (tx Tx) NoteEnd(id string, kind feed.Kind, by string, last *heads.Meter) {
+	tx.note(id, kind, by, feed.Note{Meter: last})
+}
+
+// NoteDrain is Note for a drain, whose notes can reach the index without its mark. The feed leaves out those that the same call repeats.
+func (tx Tx) NoteDrain(id, by, call string) { tx.note(id, feed.Drain, by, feed.Note{Call: call}) }
+
+func (tx Tx) note(id string, kind feed.Kind, by string, note feed.Note) {
 	if v, ok := tx.Actor(id); ok && v.State != placement.StateRemoving {
-		note := feed.Note{Event: eventOf(v, kind), Indexed: true, Meter: last}
+		note.Event = eventOf(v, kind)
 		if note.By = by; v.Phase == placement.Creating {
 			tx.t.notes.seen[id] = notedState{state: feed.Pending}
 		}
 		tx.t.notes.payLocked(v)
-		tx.t.notes.addLocked(note)
+		tx.t.notes.keepLocked(note)
 	}
 }
 
@@ -161,24 +156,28 @@ func (n *noter) observeLocked(v placement.View) {
 		n.seen[v.ID] = last
 	case state == "" || v.Spec.Name == "" || state == last.state && !again:
 	case !known && state == feed.Running && !n.compared:
-		n.seen[v.ID], n.owed = notedState{state: state, epoch: epoch, owed: true}, append(n.owed, v.ID)
+		n.seen[v.ID], n.owed = notedState{state: state, epoch: epoch, node: v.Node, owed: true}, append(n.owed, v.ID)
 	default:
 		n.payLocked(v)
 		n.seen[v.ID] = notedState{state: state, epoch: epoch}
-		note := feed.Note{Event: eventOf(v, state), Found: !known, Indexed: known}
+		note := feed.Note{Event: eventOf(v, state), Found: !known, Node: v.Node}
 		if note.Epoch = epoch; state == feed.Suspended && v.Phase != placement.Suspended {
 			note.Cause = "halt"
 		} else if state == feed.Suspended && asleep(v) && !v.Paused {
 			note.Cause = "idle"
 		}
-		n.addLocked(note)
+		if known {
+			n.keepLocked(note)
+		} else {
+			n.addLocked(note)
+		}
 	}
 }
 
 // payLocked notes that an actor was found running, if that is owed. It comes before any other note of the actor.
 func (n *noter) payLocked(v placement.View) {
 	if first := n.seen[v.ID]; first.owed {
-		note := feed.Note{Event: eventOf(v, first.state), Found: true}
+		note := feed.Note{Event: eventOf(v, first.state), Found: true, Node: first.node}
 		note.Epoch, first.owed = first.epoch, false
 		n.seen[v.ID] = first
 		n.addLocked(note)
@@ -210,20 +209,6 @@ func (n *noter) compareAll() {
 
 // Sync implements [feed.Source].
 func (n *noter) Sync(ctx context.Context) error { return n.t.Sync(ctx) }
-
-// Release implements [feed.Source].
-func (n *noter) Release(keys []string) {
-	n.t.do(func(time.Duration) {
-		for _, key := range keys {
-			if _, ok := n.unsent[key]; ok {
-				delete(n.unsent, key)
-			} else {
-				n.indexed--
-				n.t.queueLocked(index.DeleteNote(key))
-			}
-		}
-	})
-}
 
 // Review implements [feed.Source].
 func (n *noter) Review(last []feed.Event, use bool) {

@@ -12,8 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -60,24 +62,45 @@ func (hs *Heads) Get(ctx context.Context, id string) (heads.Head, error) {
 	return h, err
 }
 
-// Each calls f, on many goroutines, with the heads of those actors that have one.
+// [Heads.Each] makes leastReads at a time. It adds one, up to mostReads, whenever none has ended for readGap:
+// a store that is busy with a zone's failover takes seconds over each, however few there are.
+const leastReads, mostReads, readGap = 64, 1024, 2 * time.Millisecond
+
+// Each calls f, on many goroutines, with the heads of those actors that have one. It repeats reads for as long as the store answers any.
 func (hs *Heads) Each(ctx context.Context, ids []string, f func(heads.Head) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(64)
-	for _, id := range ids {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-			defer cancel()
-			h, err := hs.Stored(ctx, id)
-			if errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) { // It is being created, or can run nowhere.
-				return nil
-			} else if err != nil {
-				return err
+	return request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(mostReads)
+		ended := make(chan struct{}, len(ids))
+		for i, id := range ids {
+			if i >= leastReads {
+				select {
+				case <-ended:
+				case <-time.After(readGap):
+				}
 			}
-			return f(h)
-		})
-	}
-	return group.Wait()
+			group.Go(func() error {
+				defer func() { ended <- struct{}{} }()
+				return hs.visit(ctx, id, f)
+			})
+		}
+		return group.Wait()
+	})
+}
+
+func (hs *Heads) visit(ctx context.Context, id string, f func(heads.Head) error) error {
+	return retry.Do(ctx, 100*time.Millisecond, time.Second, func() error {
+		switch h, err := hs.Stored(ctx, id); {
+		case errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt): // It is being created, or can run nowhere.
+			return nil
+		case request.FromStore(err):
+			return err
+		case err != nil:
+			return retry.Stop(err)
+		default:
+			return retry.Stop(f(h))
+		}
+	})
 }
 
 // Spec returns the spec of a head, with the updates that a recovery may have taken out of it. The index has all that were acknowledged.

@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -25,13 +26,23 @@ type Keys struct {
 	t *Term
 	// known is closed once new actors can be given their keys.
 	known chan struct{}
+	// adopting is closed once records may be made from heads. An empty index first needs its key, as etcd's files keep what they are given.
+	adopting chan struct{}
 
 	mu     sync.Mutex // Guards the rest.
 	choice keyring.Choice
-	// found has the IDs of the keys that heads were found under since all were last gone over. That of none is empty.
+	// found has the IDs of the keys that heads were found under since the last pass over all began. That of none is empty.
 	found []string
 	// failure is that of the last step.
 	failure error
+}
+
+func newKeys(t *Term, emptyIndex bool) *Keys {
+	ks := &Keys{t: t, known: make(chan struct{}), adopting: make(chan struct{})}
+	if !emptyIndex {
+		close(ks.adopting)
+	}
+	return ks
 }
 
 // Await returns once it is known whether, and under which key, new actors are encrypted.
@@ -46,8 +57,12 @@ func (ks *Keys) state() (keyring.Choice, error) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	choice := ks.choice
-	choice.Complete = choice.Complete && !slices.ContainsFunc(ks.found, func(id string) bool { return id != choice.ID })
+	choice.Complete = choice.Complete && !ks.foundOtherLocked(choice.ID)
 	return choice, ks.failure
+}
+
+func (ks *Keys) foundOtherLocked(id string) bool {
+	return slices.ContainsFunc(ks.found, func(found string) bool { return found != id })
 }
 
 // notice has all heads gone over again if h is not under the key in use, as when a leader of an earlier release has made it.
@@ -67,6 +82,10 @@ func (ks *Keys) maintain() {
 		ks.mu.Lock()
 		ks.failure = err
 		ks.mu.Unlock()
+		_, damaged := errors.AsType[*json.SyntaxError](err) // The actors can run without the stored choice.
+		if (chans.IsClosed(ks.known) || damaged) && !chans.IsClosed(ks.adopting) {
+			close(ks.adopting)
+		}
 		if rest = 200 * time.Millisecond; err != nil && chans.IsClosed(ks.known) {
 			slog.Warn("cannot bring all actors under the cluster's key", "error", err)
 			rest = recoveryPoll + time.Since(began)
@@ -79,21 +98,41 @@ func (ks *Keys) step() error {
 	recovery := *ks.t.Heads.followed.Load()
 	choice, failure := ks.state()
 	if next, _ := ks.successor(choice); !chans.IsClosed(ks.known) || failure != nil || next != choice {
-		if err := ks.change(func(c keyring.Choice) keyring.Choice { c, _ = ks.successor(c); return c }); err != nil {
+		// A leader that was rebuilding the index may have found a head under another key, and died before it stored that.
+		believed := choice.Complete || ks.t.complete && !chans.IsClosed(ks.known)
+		err := ks.change(func(c keyring.Choice) keyring.Choice {
+			c, _ = ks.successor(c)
+			c.Complete = c.Complete && believed
+			return c
+		})
+		if err != nil {
 			return err
 		}
 	}
 	if choice, _ = ks.state(); choice.ID == "" || choice.Complete && choice.Recovery == recovery || !chans.IsClosed(ks.t.usable) {
 		return nil
 	}
-	if err := ks.rewrapAll(); err != nil {
+	return ks.complete(choice.ID, recovery)
+}
+
+// complete brings every actor under the key with an ID. Until it has, the store tells a later leader to do so.
+func (ks *Keys) complete(id, recovery string) error {
+	if err := ks.change(func(c keyring.Choice) keyring.Choice { c.Complete = false; return c }); err != nil {
 		return err
 	}
 	ks.mu.Lock()
 	ks.found = nil
 	ks.mu.Unlock()
+	if err := ks.t.Sync(ks.t.ctx); err != nil { // No plain write is then on its way.
+		return err
+	}
+	if err := errors.Join(ks.t.config.Index.EncryptAll(ks.t.ctx), ks.rewrapAll()); err != nil {
+		return err
+	}
 	return ks.change(func(c keyring.Choice) keyring.Choice {
-		c.Complete, c.Recovery = c.ID == choice.ID, recovery
+		ks.mu.Lock()
+		defer ks.mu.Unlock()
+		c.Complete, c.Recovery = c.ID == id && !ks.foundOtherLocked(id), recovery
 		return c
 	})
 }
@@ -122,9 +161,12 @@ func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
 		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.Encrypted) })
 	}
 	ks.mu.Lock()
-	defer ks.mu.Unlock()
 	if ks.choice = choice; choice.ID != "" {
 		err = config.Keys.Use(choice.ID)
+	}
+	ks.mu.Unlock()
+	if err == nil && choice.ID != "" {
+		err = config.Index.Rewrap(ctx)
 	}
 	if err == nil && !chans.IsClosed(ks.known) {
 		close(ks.known)

@@ -52,7 +52,7 @@ func (r reconciler) rebuild() {
 					chans.Signal(w.wake)
 				}
 			}
-			if done = all == 0; done {
+			if done = all == 0 && chans.IsClosed(r.t.Keys.known); done { // The store then says that their keys are to be checked.
 				r.t.queueLocked(index.PutComplete())
 			}
 		})

@@ -47,7 +47,7 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 		return connect.NewResponse(&v1.DozeResponse{}), nil
 	}
 	if at := rs.t.Expiry(time.Duration(req.Msg.WakeAfterMs) * time.Millisecond); !at.Equal(v.Spec.WakeAt) {
-		if err := rs.t.setWake(ctx, v.ID, at); err != nil {
+		if err := rs.t.setWake(ctx, v.ID, at, time.Duration(req.Msg.QuietMs)*time.Millisecond, mayDoze); err != nil {
 			return nil, err
 		}
 	}
@@ -60,18 +60,29 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 	return connect.NewResponse(&v1.DozeResponse{}), err
 }
 
-// setWake stores when an actor that is about to fall asleep must run again. In its head, that outlives the index.
-func (t *Term) setWake(ctx context.Context, id string, at time.Time) error {
+// ForgetWake takes the time to wake out of the head of an actor that a user has suspended. An index that is rebuilt would go by that.
+func (t *Term) ForgetWake(ctx context.Context, id string) error {
+	if v, _ := t.Actor(id); v.Spec.IdleAfter == 0 {
+		return nil
+	}
+	return t.setWake(ctx, id, time.Time{}, 0, func(v placement.View) bool { return v.Paused && !v.Spec.WakeAt.IsZero() })
+}
+
+// setWake stores when an actor must run again, if that is still needed when its turn comes. In its head, that outlives the index.
+func (t *Term) setWake(ctx context.Context, id string, at time.Time, quiet time.Duration, needed func(placement.View) bool) error {
 	end, err := t.Heads.Take(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer end()
+	if v, _ := t.Actor(id); !needed(v) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	h, err := t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
 		a := t.Heads.Spec(h)
-		a.WakeAt = at
+		a.WakeAt, a.Quiet = at, quiet
 		return a, nil
 	})
 	if err == nil {

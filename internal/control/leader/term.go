@@ -32,6 +32,8 @@ type Index interface {
 	LoadRequests(ctx context.Context) ([]ledger.Entry, error)
 	Commit(ctx context.Context, writes []index.Write) error
 	Empty(ctx context.Context) error
+	Rewrap(ctx context.Context) error
+	EncryptAll(ctx context.Context) error
 	Yield(ctx context.Context, to string) error
 	Voters() []string
 	RemoveVoter(ctx context.Context, name string) error
@@ -99,13 +101,15 @@ type Term struct {
 type batch struct {
 	entries  []index.Write
 	commands []func()
+	// bundle is the last among the entries, if any.
+	bundle *bundle
 	// synced, if not nil, is closed once the writes are made and the leadership is confirmed.
 	synced chan struct{}
 }
 
 // New loads the index for a term that is over when ctx ends. Nothing is stored or carried out before [Term.Run].
 func New(ctx context.Context, config Config) (*Term, error) {
-	x, err := config.Index.Load(ctx)
+	x, err := loadIndex(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -117,9 +121,9 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
-	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), &Keys{t: t, known: make(chan struct{})}
+	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
-	t.notes = newNoter(t, len(x.Actors), x.Notes)
+	t.notes = newNoter(t, x)
 	for _, r := range x.Actors {
 		t.lifetimes.note(r)
 	}
@@ -128,6 +132,20 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	}
 	slog.Info("leading", "actors", len(x.Actors), "workers", len(x.Nodes))
 	return t, nil
+}
+
+// loadIndex empties an index that is under a retired key, as only an old copy can be. It does nothing if the controller lacks the key in use.
+func loadIndex(ctx context.Context, config Config) (*index.Contents, error) {
+	x, err := config.Index.Load(ctx)
+	if !errors.Is(err, keyring.ErrNoKey) {
+		return x, err
+	}
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if _, _, err := config.Keys.ReadChoice(brief, config.Store); err != nil {
+		return nil, err
+	}
+	return nil, cmp.Or(config.Index.Empty(ctx), errOldIndex)
 }
 
 // Run leads, and returns why it no longer can. The caller must then end the term's context.
@@ -143,7 +161,6 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go dispatcher{t}.tellFollowers()
 	go reaper{t}.run()
 	go t.notes.compareAll()
-	go t.notes.sendBacklog()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
 	go t.Keys.maintain()
@@ -278,7 +295,7 @@ func (t *Term) write() error {
 
 // launch begins commands only as fast as the processors get round to them. Renewals would otherwise queue behind those of a whole zone.
 func (t *Term) launch(commands []func()) {
-	if chans.Await(t.ctx, t.serial.Trusted()) != nil {
+	if chans.Await(t.ctx, t.serial.Trusted()) != nil || chans.Await(t.ctx, t.Keys.adopting) != nil {
 		return
 	}
 	for some := range slices.Chunk(commands, 8*runtime.GOMAXPROCS(0)) {

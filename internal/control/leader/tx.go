@@ -164,6 +164,9 @@ func (tx Tx) MoveOn(id, worker string, epoch uint64) *placement.Request {
 // Suspend saves and stops an actor.
 func (tx Tx) Suspend(id string) *placement.Request { return tx.t.sched.Suspend(id) }
 
+// Pause keeps timers from waking one that sleeps.
+func (tx Tx) Pause(id string) { tx.t.sched.Pause(id) }
+
 // Resume runs it again.
 func (tx Tx) Resume(id string) { tx.t.sched.Resume(id) }
 

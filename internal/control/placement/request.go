@@ -153,6 +153,14 @@ func (s *Scheduler) Suspend(id string) *Request {
 	return s.suspend(id, false)
 }
 
+// Pause makes the sleep of a suspended actor a suspension that was asked for.
+func (s *Scheduler) Pause(id string) {
+	if a := s.actors[id]; a.Phase == Suspended && !a.Paused {
+		a.Paused = true
+		s.save(a)
+	}
+}
+
 // Doze is Suspend, unless the actor's worker finds that it is idle no longer.
 func (s *Scheduler) Doze(id string) *Request {
 	return s.suspend(id, true)

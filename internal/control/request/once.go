@@ -101,6 +101,9 @@ type Attempt struct {
 	Earlier *ledger.Mark
 }
 
+// Key is the same for all attempts at the call. It is empty if that has no request id.
+func (a *Attempt) Key() string { return a.entry.Key }
+
 // MarkLocked records that the call begins to take effect. The mark reaches etcd in one transaction
 // with the first write that the scheduler makes under this hold of the lock, and before any command.
 func (a *Attempt) MarkLocked(m ledger.Mark) {

@@ -12,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/caller"
-	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/peer"
@@ -55,7 +54,7 @@ func (svc drainService) cordon(ctx context.Context, try *request.Attempt, names,
 		for _, name := range names {
 			if w, _ := tx.Worker(name); on && !w.Cordoned {
 				for _, v := range tx.Residents(name) {
-					tx.Note(v.ID, feed.Drain, caller.Name(ctx))
+					tx.NoteDrain(v.ID, caller.Name(ctx), try.Key())
 				}
 			}
 		}

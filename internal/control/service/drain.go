@@ -29,6 +29,8 @@ const (
 	lastChance, evictTime = 5 * time.Second, 30 * time.Second
 	// maxWaiting bounds the actors that one message of progress explains.
 	maxWaiting = 100
+	// maxListed bounds each list in an error.
+	maxListed = 10
 )
 
 // A drain is one attempt at a call that empties workers.
@@ -67,12 +69,7 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	}
 	d := &drain{Attempt: try, term: svc.term, clients: svc.clients, finder: svc.losses, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
 	deadline := request.StartOf(ctx).Latest.Add(timeout)
-	err = d.findLost(ctx, deadline)
-	if err == nil {
-		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, func(tx leader.Tx) {
-			d.passOver(tx, request.StartOf(ctx).Earliest, d.enlist(tx))
-		})
-	}
+	err = svc.begin(ctx, d, req.Msg.Next, deadline)
 	end()
 	if err != nil {
 		return err
@@ -92,6 +89,27 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	return d.conclude(ctx, empty)
 }
 
+// cordonPart is the part of a drain whose mark says that it has cordoned its workers. No worker has that name.
+const cordonPart = "/cordon"
+
+// begin cordons the workers, and only then looks for what they had lost, which can take long. The call's own mark says that both are done.
+func (svc drainService) begin(ctx context.Context, d *drain, next []string, deadline time.Time) error {
+	if err := d.dateStart(ctx); err != nil {
+		return err
+	}
+	cordoning := d.Attempt
+	if d.Earlier == nil {
+		d.term.Read(func(leader.State) { cordoning = d.PartLocked(cordonPart) })
+	}
+	err := svc.cordon(ctx, cordoning, d.nodes, next, true, func(tx leader.Tx) {
+		d.passOver(tx, request.StartOf(ctx).Earliest, d.enlist(tx))
+	})
+	if err != nil || d.Earlier != nil {
+		return err
+	}
+	return d.findLost(ctx, deadline)
+}
+
 // enlist notes the actors that are on the workers now, and returns them.
 func (d *drain) enlist(tx leader.Tx) (all []placement.View) {
 	for _, node := range d.nodes {
@@ -104,20 +122,23 @@ func (d *drain) enlist(tx leader.Tx) (all []placement.View) {
 			}
 			d.residents[node] = known
 		}
-		before := len(known)
+		changed := false
 		enlist := func(id string, epoch uint64) {
 			if _, ok := known[id]; !ok {
-				known[id] = epoch
+				known[id], changed = epoch, true
 			}
 		}
 		for id, epoch := range d.lost[node] {
+			if known[id] > epoch { // It has come back since.
+				delete(known, id)
+			}
 			enlist(id, epoch)
 		}
 		for _, v := range tx.Residents(node) {
 			enlist(v.ID, v.Epoch)
 			all = append(all, v)
 		}
-		if len(known) > before {
+		if changed {
 			part.ReplaceMarkLocked(ledger.Mark{Residents: maps.Clone(known)})
 		}
 	}
@@ -208,19 +229,32 @@ func (d *drain) conclude(ctx context.Context, empty bool) error {
 	for _, name := range slices.Sorted(maps.Keys(lost)) {
 		problems = append(problems, lost[name])
 	}
-	nodes := strings.Join(d.nodes, ", ")
+	nodes, losses := abridge(d.nodes, ", "), abridge(problems, "; ")
+	if len(lost) > 0 && cmp.Or(unread, unseen) != nil {
+		losses += "; and the heads of some other actors cannot be read"
+	}
 	switch {
 	case !empty:
+		var remaining []string
 		for _, name := range slices.Sorted(maps.Keys(d.remaining)) {
-			problems = append(problems, fmt.Sprintf("%s has not left (%s)", name, d.remaining[name]))
+			remaining = append(remaining, fmt.Sprintf("%s has not left (%s)", name, d.remaining[name]))
 		}
-		return rpc.Errorf(connect.CodeDeadlineExceeded, "the drain of %s ran out of time, and goes on; do not switch off: %s", nodes, cmp.Or(strings.Join(problems, "; "), last.Reason))
+		both := strings.Trim(losses+"; "+abridge(remaining, "; "), "; ")
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "the drain of %s ran out of time, and goes on; do not switch off: %s", nodes, cmp.Or(both, last.Reason))
 	case len(lost) > 0:
-		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work was lost: %s", nodes, strings.Join(problems, "; "))
+		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work was lost: %s", nodes, losses)
 	case len(d.connections.early) > 0:
-		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but connections were lost: %s", nodes, strings.Join(d.connections.early, "; "))
+		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but connections were lost: %s", nodes, abridge(d.connections.early, "; "))
 	case unseen != nil:
 		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work may have been lost: the heads of some actors cannot be read", nodes)
 	}
 	return unread
+}
+
+// abridge joins the first items, and counts the rest.
+func abridge(items []string, separator string) string {
+	if len(items) <= maxListed {
+		return strings.Join(items, separator)
+	}
+	return fmt.Sprintf("%s%sand %d more", strings.Join(items[:maxListed], separator), separator, len(items)-maxListed)
 }

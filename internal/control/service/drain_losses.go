@@ -13,11 +13,12 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
-func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
+// dateStart fails if a repetition of the call would tell better which losses fall within it.
+func (d *drain) dateStart(ctx context.Context) error {
 	t, began := d.term, request.StartOf(ctx)
 	whole, err := t.Usable(ctx)
 	if err != nil {
@@ -33,15 +34,24 @@ func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	}
 	if d.doubtsConnections(began) {
 		began.Reconnect() // So a caller that does not repeat calls hears of it once.
-		if err := began.Narrow(); err != nil {
-			return err
-		}
+		return began.Narrow()
 	}
-	err = d.readLost(ctx)
+	return nil
+}
+
+// findLost looks for the actors that the workers have lost, or were losing, between the call's start and their cordon, and marks the call.
+func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
+	err := d.readLost(ctx)
 	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
-		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)
+		return rpc.Errorf(connect.CodeUnavailable, "the drain goes on, but the store does not answer: %w", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	d.term.Update(func(tx leader.Tx) {
+		d.enlist(tx)
+		d.MarkLocked(ledger.Mark{})
+	})
+	return d.term.Sync(ctx)
 }
 
 // unaccounted reports whether the workers may have lost, in a call that began then, an actor whose head cannot be read.

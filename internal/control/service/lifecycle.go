@@ -153,12 +153,16 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 			tx.Note(v.ID, feed.Suspend, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
 			if v.Phase == placement.Suspended {
+				tx.Pause(v.ID)
 				return nil, nil
 			}
 			return tx.Suspend(v.ID), nil
 		})
 		if err == nil && try.Earlier != nil && a.State != string(placement.StateSuspended) {
 			err = rpc.Errorf(connect.CodeAborted, "%s is %s: its suspension failed, or a later call has ended it", a.Name, a.State)
+		}
+		if err == nil {
+			err = svc.term.ForgetWake(ctx, a.Id)
 		}
 		return &v1.SuspendResponse{Actor: a}, err
 	})

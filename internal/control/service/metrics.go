@@ -53,6 +53,7 @@ func (svc *overviews) serveNode(w http.ResponseWriter, r *http.Request) {
 	proxy := httputil.ReverseProxy{
 		Transport: transport, ErrorLog: rpc.DebugLog(),
 		Rewrite: func(p *httputil.ProxyRequest) {
+			rpc.PassOn(p.Out)
 			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.Path, p.Out.URL.RawPath = "https", n.private, path, ""
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {

@@ -126,10 +126,7 @@ func (m *mounting) run(h *tracee.Process) error {
 	if _, err := s.Run(h); err != nil {
 		return err
 	}
-	if err := devnum.Guard(func() error {
-		_, err := h.Call(unix.SYS_MOUNT, m.source, m.target, m.kind, m.Args[3], m.data)
-		return err
-	}); err != nil {
+	if err := m.make(h); err != nil {
 		return err
 	}
 	if m.kind == "devpts" {
@@ -139,19 +136,54 @@ func (m *mounting) run(h *tracee.Process) error {
 		err = m.answer(0, 0, 0)
 	}
 	if err != nil { // After a signal the call is made again.
-		_, _ = h.Call(unix.SYS_UMOUNT2, m.target, unix.MNT_DETACH) // Another thread may have moved it.
+		_ = m.undo(h) // Another thread may have moved it.
 	}
 	return err
 }
 
-// count watches the devpts that a helper has just mounted, which is the newest mount of its namespace.
-func (m *mounting) count(h *tracee.Process) error {
+// make gives a tmpfs a device number that a restore can keep.
+func (m *mounting) make(h *tracee.Process) error {
+	mount := func() error {
+		_, err := h.Call(unix.SYS_MOUNT, m.source, m.target, m.kind, m.Args[3], m.data)
+		return err
+	}
+	if m.kind != "tmpfs" {
+		return devnum.Guard(mount)
+	}
+	return devnum.Draw(func() (uint64, error) {
+		if err := mount(); err != nil {
+			return 0, err
+		}
+		var major, minor uint32
+		if newest, err := newestMount(h); err == nil {
+			_, _ = fmt.Sscanf(newest.MajorMinorVer, "%d:%d", &major, &minor) // Zero is no drawn number.
+		}
+		return unix.Mkdev(major, minor), nil
+	}, func() error { return m.undo(h) })
+}
+
+func (m *mounting) undo(h *tracee.Process) error {
+	_, err := h.Call(unix.SYS_UMOUNT2, m.target, unix.MNT_DETACH)
+	return err
+}
+
+// newestMount returns the one that a helper has just made.
+func newestMount(h *tracee.Process) (*procfs.MountInfo, error) {
 	mounts, err := procfs.GetProcMounts(int(h.Pid))
 	if err != nil || len(mounts) == 0 {
-		return errors.Join(unix.EINVAL, err)
+		return nil, errors.Join(unix.EINVAL, err)
+	}
+	return mounts[len(mounts)-1], nil
+}
+
+// count watches the devpts that a helper has just mounted.
+func (m *mounting) count(h *tracee.Process) error {
+	newest, err := newestMount(h)
+	if err != nil {
+		return err
 	}
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS}
-	dir := m.keep(unix.Openat2(m.root, strings.ReplaceAll(mounts[len(mounts)-1].MountPoint, `\040`, " "), &how))
+	dir := m.keep(unix.Openat2(m.root, strings.ReplaceAll(newest.MountPoint, `\040`, " "), &how))
 	var fs unix.Statfs_t
 	if unix.Fstatfs(dir, &fs) != nil || fs.Type != unix.DEVPTS_SUPER_MAGIC {
 		return unix.EINVAL

@@ -26,6 +26,9 @@ type Slow struct {
 	Delay, Each time.Duration
 	// Stuck holds back even a hurried one. While Down or Damaged is set, every load fails.
 	Stuck, Down, Damaged atomic.Bool
+	// While Bundled is set, pages lie in bundles of bundleSize. Bundles counts the loads of exactly one.
+	Bundled atomic.Bool
+	Bundles atomic.Int64
 }
 
 // Space implements [page.Source].
@@ -36,8 +39,24 @@ type slowSpace struct {
 	store *Slow
 }
 
+const bundleSize = 16 * page.Size
+
+func (s *slowSpace) Together(want page.Ranges) page.Ranges {
+	if !s.store.Bundled.Load() {
+		return want
+	}
+	var all []page.Range
+	for _, r := range want {
+		all = append(all, page.Range{Start: r.Start / bundleSize * bundleSize, End: (r.End + bundleSize - 1) / bundleSize * bundleSize})
+	}
+	return page.Normalize(all)
+}
+
 func (s *slowSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	const all, large = 1 << 30, 8 << 20
+	if s.store.Bundled.Load() && want.Len() == bundleSize {
+		s.store.Bundles.Add(1)
+	}
 	if page.Width(ctx, all) < all {
 		_ = timers.Sleep(ctx, s.store.Delay)
 	}

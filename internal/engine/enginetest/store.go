@@ -118,6 +118,8 @@ func (sp *space) write(c page.Change) error {
 
 func (sp *space) Present() page.Ranges { return sp.Pages }
 
+func (*space) Together(want page.Ranges) page.Ranges { return want }
+
 func (sp *space) Read(_ context.Context, p []byte, off uint64) error {
 	clear(p)
 	want := page.Ranges{{Start: off, End: off + uint64(len(p))}}

@@ -17,6 +17,7 @@ type Held struct {
 	Path string
 	// Pid is one of the processes that share the descriptor.
 	Pid pidns.ActorPID
+	FD  int
 	// Writable says that it is open for reading and writing, and Locked that the process has a POSIX lock on it.
 	Writable, Locked bool
 }
@@ -30,11 +31,11 @@ func (s *State) Held(files *fileref.State) (list []Held) {
 				continue
 			}
 			if f := files.Files[d.File-1]; f.Ghost == 0 && f.Shared == 0 {
-				list = append(list, Held{string(f.Path), t.Pid, d.Flags&unix.O_ACCMODE == unix.O_RDWR, len(slot.Locks) > 0})
+				list = append(list, Held{string(f.Path), t.Pid, slot.FD, d.Flags&unix.O_ACCMODE == unix.O_RDWR, len(slot.Locks) > 0})
 			}
 		}
 	}
-	return slices.Compact(list)
+	return list
 }
 
 // Copies lists the changed host files that are open, and have to keep their inode numbers.

@@ -1,7 +1,8 @@
 // Package jobs tells whether any of an actor's processes is in the middle of a job, without stopping one.
 //
 // A job is a process that will go on by itself: it runs, or waits for a timer. One that waits for a
-// user, as a server or a prompt does, has one only in a plain sleep. See journal/idle-actors.md.
+// user, as a server or a prompt does, has one only in a plain sleep. Its other timers may be jobs or housekeeping.
+// See journal/idle-actors.md.
 package jobs
 
 import (
@@ -33,16 +34,26 @@ type Actor struct {
 	ClockOffset time.Duration
 }
 
-// Next returns how soon a job goes on, or false if the actor has none. In doubt it says that one does now.
-func Next(a Actor) (_ time.Duration, pending bool) {
-	s := survey{Actor: a, listeners: map[string]map[string]bool{}, serving: map[pidns.HostPID]bool{}}
+// An Outlook is what an actor will do by itself.
+type Outlook struct {
+	// HasJob says that it has a job, and NextJob how soon one goes on.
+	HasJob  bool
+	NextJob time.Duration
+	// Timers has how soon the other waits of its servers and prompts end. An event loop shows only its
+	// earliest. A wait that is its runtime's, or whose end is unknown, has zero.
+	Timers []time.Duration
+}
+
+// Look says in doubt that a job goes on now.
+func Look(a Actor) Outlook {
+	s := &survey{Actor: a, listeners: map[string]map[string]bool{}, serving: map[pidns.HostPID]bool{}}
 	next := never
 	for _, pid := range a.Pids {
 		if pid != a.Init && next > 0 {
 			next = min(next, s.nextOf(pid))
 		}
 	}
-	return next, next < forever
+	return Outlook{next < forever, next, slices.DeleteFunc(s.timers, func(left time.Duration) bool { return left >= forever })}
 }
 
 // A survey is one look at an actor.
@@ -51,6 +62,7 @@ type survey struct {
 	// listeners has the links of the listening sockets, by that of their network namespace.
 	listeners map[string]map[string]bool
 	serving   map[pidns.HostPID]bool
+	timers    []time.Duration
 }
 
 // A thread is one that sleeps in a call.
@@ -73,29 +85,47 @@ func (t thread) isRuntimes(pid pidns.HostPID) bool {
 	return t.Args[1]&operation != waitBitset || string(own.Name) != string(first.Name)
 }
 
-func (s survey) nextOf(pid pidns.HostPID) time.Duration {
+func (s *survey) nextOf(pid pidns.HostPID) time.Duration {
 	if s.isPlaceholder(pid) {
 		return never
 	}
 	threads, allAsleep := observe(pid)
 	files := filesOf(pid)
 	if s.serves(pid) || files.pollsInput() || slices.ContainsFunc(threads, files.awaitsInput) {
+		s.timers = append(s.timers, files.nextTimer(), nextSignal(pid))
+		s.noteTimeouts(pid, threads, allAsleep)
 		return s.nextPlainSleep(threads, allAsleep)
 	} else if !allAsleep {
 		return 0
 	}
 	next, launcher := min(files.nextTimer(), nextSignal(pid)), slices.ContainsFunc(threads, thread.awaitsChild)
 	for _, t := range threads {
-		// A runtime's own threads tick on while its program waits for a child, which then is the job or is none.
-		if t.Timed && (!launcher || !t.isRuntimes(pid)) {
+		// A runtime's own threads tick on while its program waits for a child. As in a server, they may also hide a job.
+		if t.Timed && launcher && t.isRuntimes(pid) {
+			s.timers = append(s.timers, 0)
+		} else if t.Timed {
 			next = min(next, s.timeLeft(t))
 		}
 	}
 	return next
 }
 
+func (s *survey) noteTimeouts(pid pidns.HostPID, threads []thread, all bool) {
+	unknown := !all
+	for _, t := range threads {
+		if t.Timed && t.isRuntimes(pid) {
+			unknown = true
+		} else if t.Timed {
+			s.timers = append(s.timers, s.timeLeft(t))
+		}
+	}
+	if unknown {
+		s.timers = append(s.timers, 0)
+	}
+}
+
 // nextPlainSleep returns how soon a thread of a server or prompt ends a sleep that nothing else would end. Short ones beside other threads are ticks.
-func (s survey) nextPlainSleep(threads []thread, all bool) time.Duration {
+func (s *survey) nextPlainSleep(threads []thread, all bool) time.Duration {
 	const longestTick = time.Second
 	next := never
 	for _, t := range threads {
@@ -131,7 +161,7 @@ func observe(pid pidns.HostPID) (threads []thread, allAsleep bool) {
 	return threads, allAsleep
 }
 
-func (s survey) timeLeft(t thread) time.Duration {
+func (s *survey) timeLeft(t thread) time.Duration {
 	var request uint64
 	if t.Number == unix.SYS_NANOSLEEP {
 		request = t.Args[0]
@@ -155,7 +185,7 @@ func nextSignal(pid pidns.HostPID) time.Duration {
 }
 
 // isPlaceholder knows the two programs that containers are kept alive with: tail -f, which polls, and a sleep that nothing follows.
-func (s survey) isPlaceholder(pid pidns.HostPID) bool {
+func (s *survey) isPlaceholder(pid pidns.HostPID) bool {
 	stat, _ := hostproc.ReadStat(pid) // One that is gone has no name.
 	if string(stat.Name) != "sleep" {
 		return string(stat.Name) == "tail"

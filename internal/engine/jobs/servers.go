@@ -11,14 +11,14 @@ import (
 )
 
 // serves reports whether a process has a listening socket, or is a fork of one that serves and runs no other program, as PostgreSQL's are.
-func (s survey) serves(pid pidns.HostPID) bool {
+func (s *survey) serves(pid pidns.HostPID) bool {
 	if _, known := s.serving[pid]; !known {
 		s.serving[pid] = s.listens(pid) || s.isForkOfServer(pid)
 	}
 	return s.serving[pid]
 }
 
-func (s survey) isForkOfServer(pid pidns.HostPID) bool {
+func (s *survey) isForkOfServer(pid pidns.HostPID) bool {
 	const forkedNoExec = 0x40
 	if stat, err := hostproc.ReadStat(pid); err != nil || stat.Flags&forkedNoExec == 0 {
 		return false
@@ -27,7 +27,7 @@ func (s survey) isForkOfServer(pid pidns.HostPID) bool {
 	return err == nil && status.PPid != s.Init && slices.Contains(s.Pids, status.PPid) && s.serves(status.PPid)
 }
 
-func (s survey) listens(pid pidns.HostPID) bool {
+func (s *survey) listens(pid pidns.HostPID) bool {
 	for link := range maps.Values(filesOf(pid).links) {
 		if strings.HasPrefix(link, "socket:") && s.listenersBeside(pid)[link] {
 			return true
@@ -42,7 +42,7 @@ var socketTables = []struct {
 	column, inode int
 }{{"net/tcp", "0A", 3, 9}, {"net/tcp6", "0A", 3, 9}, {"net/unix", "00010000", 3, 6}}
 
-func (s survey) listenersBeside(pid pidns.HostPID) map[string]bool {
+func (s *survey) listenersBeside(pid pidns.HostPID) map[string]bool {
 	namespace, _ := os.Readlink(hostproc.Path(pid, "ns/net")) // One that is gone has no sockets.
 	if s.listeners[namespace] != nil {
 		return s.listeners[namespace]

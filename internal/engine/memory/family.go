@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -101,19 +102,19 @@ func (t *Tracker) planWithin(ctx context.Context, limit int64, state *State, sit
 	}
 	free := largestGap(page.Normalize(used))
 	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
-	b, seams, err := t.planRebuild(ctx, state, site, lineage, free)
+	b, seams, err := t.planRebuild(ctx, limit, state, site, lineage, free)
 	if err == nil && limit > 0 && b.need() > limit && len(slices.Concat(seams...)) > 0 {
 		for i := range state.Spaces {
 			as := &state.Spaces[i]
 			as.part(seams[i], site.Source.Space(as.Space).Present())
 		}
-		b, _, err = t.planRebuild(ctx, state, site, lineage, free)
+		b, _, err = t.planRebuild(ctx, limit, state, site, lineage, free)
 	}
 	return b, err
 }
 
 // planRebuild plans with the mappings as they are, and also returns the seams at which to part them to share more.
-func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, lineage cow.Lineage, free page.Range) (*Rebuild, [][]seam, error) {
+func (t *Tracker) planRebuild(ctx context.Context, limit int64, state *State, site Site, lineage cow.Lineage, free page.Range) (*Rebuild, [][]seam, error) {
 	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
 	layers, apart, seams, err := findLayers(ctx, state, site)
 	if err != nil {
@@ -127,7 +128,11 @@ func (t *Tracker) planRebuild(ctx context.Context, state *State, site Site, line
 	for i, v := range b.views {
 		spaces[i] = cow.Space{Pid: state.Spaces[i].Pids[0], Pages: v.pages, Load: v.load}
 	}
-	tree, err := cow.NewPlan(ctx, spaces, lineage)
+	room := int64(math.MaxInt64)
+	if limit > 0 {
+		room = limit - state.Excess - int64(b.waste)
+	}
+	tree, err := cow.NewPlan(ctx, spaces, lineage, room)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -154,7 +159,9 @@ func (b *Rebuild) planBequests(tree *cow.Plan) {
 	}
 	wanted := make([]page.Ranges, len(tree.Forks))
 	for i, f := range slices.Backward(tree.Forks) {
-		wanted[i], needs[f.Parent] = needs[f.Child], needs[f.Parent].Union(needs[f.Child])
+		if !f.Fresh {
+			wanted[i], needs[f.Parent] = needs[f.Child], needs[f.Parent].Union(needs[f.Child])
+		}
 	}
 	has, passing := make([]page.Ranges, tree.Nodes), make([]page.Ranges, tree.Nodes)
 	for i, f := range tree.Forks {

@@ -103,7 +103,7 @@ func (t *Tracker) openHot(s *space, vmas []vma, dirty page.Ranges) {
 		s.heat = heat{}
 		return
 	}
-	staged := s.heat.copied.Len()
+	staged := s.heat.copied.Intersect(s.heat.had).Len() // What it has only filled will not come again.
 	s.heat.next(s.saved.Intersect(spansOf(vmas, func(v *vma) bool { return v.Kind == Anonymous })), dirty)
 	for _, r := range s.heat.open {
 		_ = s.uffd.unprotect(r) // Its mapping may have gone.

@@ -5,6 +5,8 @@ package memory_test
 import (
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
@@ -19,6 +21,17 @@ func TestKnownAnActorCanSpendWhatARestoreAddsToItsLimit(t *testing.T) {
 	if a.Run("sh", "-c", "python3 -c 'b\"x\" * (150 << 20)' && echo filled; true") == "filled\n" {
 		t.Errorf("it has filled 150 MiB with new pages, under a limit of %d", limit>>20)
 	}
+}
+
+// The first orphan's copy takes the room that the second's would need.
+func TestKnownAChildWithoutRoomForACopyForgetsItsExec(t *testing.T) {
+	a, out := startDaemon(t, unix.CLONE_NEWPID)
+	a.Move()
+	out.Send("\n")
+	out.ExpectCount("ready\n", 2)
+	a.Move()
+	out.Send(".")
+	out.Succeed()
 }
 
 // That takes 40 to 70 ms a GiB on four processors.
@@ -37,14 +50,7 @@ func TestKnownAPauseHashesAllSharedMemory(t *testing.T) {
 	}
 }
 
-func TestKnownATwinUnderChrootKeepsItsProgramBusy(t *testing.T) {
-	a := enginetest.New(t)
-	a.Method = memory.Twin
-	a.Start("python3", "-uc", `import os; held = os.urandom(32 << 20); os.chroot("/app"); input("ready\n")`).Expect("ready\n")
-	expectTwinToLeaveProgram(t, a)
-}
-
-// The cuts of version 4 have no list of the pages with frames.
+// The cuts of version 4 have no list of the pages with frames, and lack the time namespace's offsets.
 func TestKnownAClockReadingThatThePreviousReleaseSavedMixesTwoHosts(t *testing.T) {
 	memory.WithUnknownVDSO(t)
 	a := enginetest.New(t)
@@ -53,6 +59,7 @@ func TestKnownAClockReadingThatThePreviousReleaseSavedMixesTwoHosts(t *testing.T
 	out.Expect("<<checkpoint>>")
 	a.Hold()
 	enginetest.Rewrite(a, "Memory", func(s *memory.State) { s.Frames = nil })
+	enginetest.Rewrite(a, "ClockData", func(d **memory.ClockData) { *d = nil })
 	a.Failover()
 	out.Send("\n\n")
 	out.Succeed()

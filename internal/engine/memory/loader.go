@@ -120,8 +120,8 @@ func (s *lazySpace) need(ctx context.Context, rs ...page.Range) bool {
 		if len(want) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if bundled, ok := s.content.(page.Bundled); ok && rs[0] != everywhere {
-			want = bundled.Together(want)
+		if rs[0] != everywhere {
+			want = s.content.Together(want)
 		}
 		err := s.content.Load(ctx, want, s.install)
 		if err != nil && ctx.Err() == nil && !s.loader.passing(err) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
@@ -66,6 +67,32 @@ func TestOrphansOfSeveralProcessesStayShared(t *testing.T) {
 	if after, extra := weigh(t, a), extraMemory(t, a); after > before+8 || extra > 0 {
 		t.Errorf("the actor needed %d MiB, and now has %d, and %d bytes beyond its limit", before, after, extra)
 	}
+}
+
+// startDaemon runs daemons.c near its limit, until it has one orphan in those namespaces.
+func startDaemon(t *testing.T, namespaces int) (*enginetest.Actor, *enginetest.Output) {
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	a := enginetest.New(t)
+	a.Memory = 136 << 20
+	a.Move()
+	out := a.StartC("testdata/daemons.c", fmt.Sprint(unix.CLONE_NEWUSER|namespaces), "96")
+	out.Send("\n")
+	out.Expect("ready\n")
+	return a, out
+}
+
+func TestAnOrphanInNamespacesOfItsOwnStaysShared(t *testing.T) {
+	t.Parallel()
+	a, out := startDaemon(t, unix.CLONE_NEWNET|unix.CLONE_NEWNS|unix.CLONE_NEWUTS|unix.CLONE_NEWIPC)
+	before := weigh(t, a)
+	a.Move()
+	if after, extra := weigh(t, a), extraMemory(t, a); after > before+8 || extra > 0 {
+		t.Errorf("the actor needed %d MiB, and now has %d, and %d bytes beyond its limit", before, after, extra)
+	}
+	out.Send(".")
+	out.Succeed()
 }
 
 // Each program has 64 MiB at most that the kernel cannot take, and 48 more fit in its limit.

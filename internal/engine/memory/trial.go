@@ -110,6 +110,8 @@ type frameSpace struct {
 
 func (s frameSpace) Present() page.Ranges { return s.saved }
 
+func (frameSpace) Together(want page.Ranges) page.Ranges { return want }
+
 func (s frameSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	const atOnce, presentOrSwapped = 512, 3 << 62
 	entries, content := make([]byte, entrySize*atOnce), make([]byte, page.Size)

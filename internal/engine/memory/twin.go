@@ -91,7 +91,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 		return err
 	}
 	if err := tw.leaveProgram(blank); err != nil {
-		slog.Debug("a twin keeps its program busy", "pid", p.NSPid, "error", err)
+		return fmt.Errorf("it would keep its program's file from being written: %w", err)
 	}
 	lacking, err := notInherited(tw.proc, pt.vmas, pt.own)
 	tw.lacking = lacking.Union(beyondTwins(pt.vmas))
@@ -102,6 +102,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 var noProgram = sync.OnceValues(func() (int, error) { return unix.MemfdCreate("stet-twin", unix.MFD_CLOEXEC|unix.MFD_EXEC) })
 
 // leaveProgram gives the twin another executable, as nobody could write to its own. That takes a capability, for which it makes a user namespace.
+// The kernel refuses one under chroot.
 func (tw *twin) leaveProgram(layout Layout) error {
 	empty, err := noProgram()
 	if err != nil {

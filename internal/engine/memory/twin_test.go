@@ -152,10 +152,6 @@ func TestATwinDoesNotKeepItsProgramBusy(t *testing.T) {
 	t.Parallel()
 	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
 	out.Expect("<<cut>>")
-	expectTwinToLeaveProgram(t, a)
-}
-
-func expectTwinToLeaveProgram(t *testing.T, a *enginetest.Actor) {
 	program, err := os.Stat(fmt.Sprintf("/proc/%d/exe", slices.Collect(maps.Values(processes(a)))[0]))
 	check(t, err)
 	_, err = a.TryCut(engine.CutOptions{Hold: true, Stopped: func(time.Duration) error {
@@ -171,4 +167,28 @@ func expectTwinToLeaveProgram(t *testing.T, a *enginetest.Actor) {
 		return errors.New("the twin runs the program's file")
 	}}, true)
 	check(t, err)
+}
+
+// Under chroot no twin could give up the program's file.
+func TestAProgramUnderChrootGetsNoTwin(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Method = memory.Twin
+	out := a.Start("python3", "-uc", `import os, zlib
+input("free\n")
+held = os.urandom(32 << 20); sum = zlib.crc32(held); os.chroot("/app")
+input("confined\n")
+assert zlib.crc32(held) == sum`)
+	out.Expect("free\n")
+	if a.Cut().Memory.FromTwins == 0 {
+		t.Fatal("it got none before its chroot")
+	}
+	out.Send("\n")
+	out.Expect("confined\n")
+	if read := a.Cut().Memory.FromTwins; read != 0 {
+		t.Errorf("%d bytes were read from a twin", read)
+	}
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
 }

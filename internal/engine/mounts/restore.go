@@ -23,6 +23,9 @@ import (
 // mounts before it is forked. So mounts are made when a file is first asked for, as far as they can be by then.
 type Restorer struct {
 	*State
+	// Renumbered says that a tmpfs with files in it has another device number than it had.
+	Renumbered bool
+
 	sb         *sandbox.Sandbox
 	init       *tracee.Process
 	namespaces *nest.Restorer
@@ -74,6 +77,9 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 	if err == nil {
 		err = r.makeSystems(&calls, init, 0)
 	}
+	if err == nil {
+		err = r.makeNumbered()
+	}
 	for i, fs := range s.FileSystems {
 		if err == nil && fs.Type == "tmpfs" {
 			err = r.fill(fs, rootOf(i))
@@ -98,11 +104,9 @@ func (r *Restorer) makeSystems(s *script.Script, p *tracee.Process, pids nest.ID
 		if fs.Pids != pids {
 			continue
 		}
-		options := fs.Options
-		if fs.Type == "tmpfs" { // Its limits come last, and one that begins without any cannot get them.
-			options = fmt.Sprintf("size=%d,nr_inodes=%d", int64(1)<<50, 1<<30)
+		if !fs.keepsDevice() {
+			fs.mount(s, rootOf(i))
 		}
-		s.Add("mount a "+fs.Type, unix.SYS_MOUNT, fs.Type, rootOf(i), fs.Type, 0, options)
 		delete(r.absent, rootOf(i))
 		r.changed = true
 	}
@@ -113,6 +117,14 @@ func (r *Restorer) makeSystems(s *script.Script, p *tracee.Process, pids nest.ID
 		_, err := s.Run(p)
 		return err
 	})
+}
+
+func (fs *FileSystem) mount(s *script.Script, root string) {
+	options := fs.Options
+	if fs.Type == "tmpfs" { // Its limits come last, and one that begins without any cannot get them.
+		options = fmt.Sprintf("size=%d,nr_inodes=%d", int64(1)<<50, 1<<30)
+	}
+	s.Add("mount a "+fs.Type, unix.SYS_MOUNT, fs.Type, root, fs.Type, 0, options)
 }
 
 // Unshown returns the pid namespaces for which ShowPids has yet to be called.

@@ -83,7 +83,7 @@ type FileSystem struct {
 	Options  string  `cbor:",omitempty"`
 	ReadOnly bool    `cbor:",omitempty"`
 	Pids     nest.ID `cbor:",omitempty"` // The pid namespace that a proc shows.
-	Device   uint64  `cbor:",omitempty"` // The number that it had, which no restore keeps.
+	Device   uint64  `cbor:",omitempty"` // The number that it had.
 	// Nodes and Entries are what a tmpfs holds. The root comes first, and each directory before what is in it.
 	Nodes   []*Node `cbor:",omitempty"`
 	Entries []Entry `cbor:",omitempty"`

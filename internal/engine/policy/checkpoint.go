@@ -165,7 +165,9 @@ func (c *Checkpoint) learn(now time.Time, o Outcome) {
 	if o.Flush != nil {
 		p.flush.note(*o.Flush, c.burst.mayBeLong)
 	}
-	p.sleepers.note(o.Err)
+	if p.sleepers.note(o.Err); o.WantedShield {
+		p.sleepers.shielded = waryCuts
+	}
 	// Only a few in a row end so, and each makes the next more likely to work.
 	adapts := sleeperSpoilt(o.Err) || obstacle.In(o.Err, obstacle.SlowFlush) && p.flush.get() < LongFlush/2
 	switch {

@@ -76,4 +76,6 @@ type Outcome struct {
 	Paused time.Duration
 	// Flush is nil unless an attempt got that far.
 	Flush *Flush
+	// WantedShield says that an attempt has met a queue which it can read only while no thread can wake.
+	WantedShield bool
 }

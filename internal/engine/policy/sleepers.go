@@ -8,7 +8,9 @@ type Sleepers int
 // The choices, from the longest pause to the likeliest to be spoilt.
 const (
 	StopAll Sleepers = iota
-	// LeaveSheltered leaves those that only a thread of the actor can wake.
+	// LeaveUntimed leaves those that only a thread of the actor can wake.
+	LeaveUntimed
+	// LeaveSheltered also leaves those whose timeout is not due in a usual pause.
 	LeaveSheltered
 	LeaveAll
 )
@@ -27,6 +29,8 @@ type caution struct {
 	spoilt int // The attempts since the last cut that a sleeper has spoilt.
 	failed int // Those that have failed otherwise.
 	wary   int // How many more cuts stop those that the outside can wake.
+	// shielded is how many more also stop those with a timeout, since one has had to change a queue for a moment.
+	shielded int
 }
 
 func (c *caution) plan() Sleepers {
@@ -43,7 +47,7 @@ func (c *caution) plan() Sleepers {
 func (c *caution) note(err error) {
 	switch {
 	case err == nil:
-		*c = caution{wary: max(c.wary-1, 0)}
+		*c = caution{wary: max(c.wary-1, 0), shielded: max(c.shielded-1, 0)}
 	case sleeperSpoilt(err):
 		// The next stop includes those that woke, which is enough unless it is others each time.
 		if c.spoilt++; c.spoilt > 1 || obstacle.In(err, obstacle.Exposed) {

@@ -65,6 +65,8 @@ func (c *Checkpoint) PlanStop() Stop {
 	s.Nudging, s.AvoidsVDSO = nudging, c.attempt.avoidsVDSO
 	if c.request.Hold {
 		s.Sleepers = StopAll
+	} else if c.policy.sleepers.shielded > 0 {
+		s.Sleepers = min(s.Sleepers, LeaveUntimed)
 	}
 	switch {
 	case !s.AvoidsVDSO:

@@ -100,7 +100,7 @@ func errorIn(t *testing.T, d *datadriven.TestData) error {
 }
 
 func (tr *trace) attempt(t *testing.T, d *datadriven.TestData) {
-	o, stop := Outcome{Err: errorIn(t, d), Paused: 5 * time.Millisecond}, tr.checkpoint.PlanStop()
+	o, stop := Outcome{Err: errorIn(t, d), Paused: 5 * time.Millisecond, WantedShield: d.HasArg("shield")}, tr.checkpoint.PlanStop()
 	if tr.checkpoint.NoteStop(stop, o.Err); errors.Is(o.Err, obstacle.SlowStop) {
 		o.Paused = stop.Limit
 	}
@@ -175,6 +175,7 @@ func (tr *trace) describeAttempt() string {
 	add(!tr.checkpoint.MayRush(), "no rush")
 	add(len(s.Servers) > 0, "%v last by %v", s.Servers, s.Grace)
 	add(s.Sleepers == StopAll, "all sleepers")
+	add(s.Sleepers == LeaveUntimed, "timed sleepers")
 	add(s.Sleepers == LeaveSheltered, "exposed sleepers")
 	add(s.AvoidsVDSO, "not in the vDSO")
 	add(s.Nudging != nudging, "nudge for %v", s.Nudging)

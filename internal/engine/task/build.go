@@ -175,7 +175,7 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
 	if !inherits && saved.needsExec(tree.saved[saved.Parent]) {
-		if err := execInit(first.Process); err != nil {
+		if err := tree.execInit(first.Process, saved.Pid); err != nil {
 			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
 		}
 	}

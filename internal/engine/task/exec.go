@@ -1,9 +1,9 @@
 package task
 
 import (
-	"slices"
+	"cmp"
 
-	"github.com/prometheus/procfs"
+	"github.com/cilium/ebpf/features"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -38,12 +38,13 @@ func (s *State) Fresh() map[pidns.ActorPID]bool {
 }
 
 // execInit has a new copy of init execute init's program. It stays stopped, and has lost only its memory.
-func execInit(p *tracee.Process) error {
+func (tree *Tree) execInit(p *tracee.Process, pid pidns.ActorPID) error {
 	first := p.Threads[0]
 	mask := first.Mask
 	var err error
 	if args := []string{"init"}; p.Confined || p.Landlocked {
-		err = execConfined(p, args)
+		born := tree.routeOf(pid).born
+		err = execConfined(p, args, cmp.Or(born.ids, &Credentials{}), tree.state.Nested.Users(born.In[nest.User]))
 	} else {
 		err = p.Exec("/proc/self/exe", args, nil)
 	}
@@ -53,16 +54,50 @@ func execInit(p *tracee.Process) error {
 	return p.Run(inject.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "init")) // A call with a buffer maps the scratch memory.
 }
 
-// execConfined is for a process that may have no proc, and need not be root. It keeps its capabilities as ambient ones.
-// An exec would make a process's several ids one, so such a process goes without.
-func execConfined(p *tracee.Process, args []string) error {
-	proc, err := procfs.NewProc(int(p.Pid))
-	if err != nil {
-		return err
+// levelled returns the ids with which to join those users, so as to take c's later and lose none to an exec in between.
+// An id that has no mapping there cannot be taken again, so it stands in for those that have.
+func (c *Credentials) levelled(users *nest.Users) *Credentials {
+	level := func(ids [4]uint32, m nest.IDMap) [4]uint32 {
+		common := ids[effectiveID]
+		for _, i := range []int{realID, savedID, effectiveID} {
+			if _, mapped := m.Inner(ids[i]); !mapped {
+				common = ids[i]
+			}
+		}
+		for _, i := range []int{realID, savedID, effectiveID} {
+			if _, mapped := m.Inner(ids[i]); mapped {
+				ids[i] = common
+			}
+		}
+		return ids
 	}
-	s, err := proc.NewStatus()
-	if err != nil || len(slices.Compact(s.UIDs[:])) > 1 || len(slices.Compact(s.GIDs[:])) > 1 {
-		return err
+	entry := *c
+	if entry.UIDs, entry.GIDs = level(c.UIDs, users.UIDs), level(c.GIDs, users.GIDs); entry.UIDs == c.UIDs && entry.GIDs == c.GIDs {
+		return c
+	}
+	return &entry
+}
+
+// The places of the ids in [Credentials].
+const realID, effectiveID, savedID, filesID = 0, 1, 2, 3
+
+// differs reports whether that user or group id is not the effective one.
+func (c *Credentials) differs(i int) bool {
+	return c.UIDs[i] != c.UIDs[effectiveID] || c.GIDs[i] != c.GIDs[effectiveID]
+}
+
+// execKeepsAmbient reports whether an exec leaves those capabilities to a process whose real and effective ids differ.
+var execKeepsAmbient = func() bool {
+	const since = 6<<16 | 17<<8
+	version, _ := features.LinuxVersionCode() // An unknown one counts as old.
+	return version >= since
+}
+
+// execConfined is for a process that may have no proc, and has those ids among those users. It keeps its capabilities as ambient ones.
+// One that would lose them goes without. See journal/bugs/kernel-6-five-small-states.md.
+func execConfined(p *tracee.Process, args []string, ids *Credentials, users *nest.Users) error {
+	if ids.differs(realID) && !execKeepsAmbient() {
+		return nil
 	}
 	status, err := hostproc.ReadStatus(p.Pid)
 	if err != nil {
@@ -82,6 +117,10 @@ func execConfined(p *tracee.Process, args []string) error {
 	raiseAmbient(&before, status.CapPermitted)
 	nest.SetCapabilities(&after, status.CapEffective, status.CapPermitted, 0) // That lowers the ambient ones too.
 	after.Add("close", unix.SYS_CLOSE, given[0])
+	if ids.differs(savedID) || ids.differs(filesID) { // The exec makes both the effective one.
+		before.Add("group ids", unix.SYS_SETREGID, -1, -1) // So does this for that of files. Otherwise the exec drops the capabilities.
+		ids.setIDs(&after, users, ids)
+	}
 	first := p.Threads[0]
 	return script.Steps(func() error { return run(&before, first) }, func() error { return p.ExecFile(given[0], args) }, func() error { return run(&after, first) })
 }

@@ -163,7 +163,7 @@ func (l *planner) findFosters(order Order) {
 	highest := maps.Clone(l.home)
 	for _, p := range slices.Backward(l.order) {
 		f := l.procs[cmp.Or(order.Fosters[p.Pid], order.Foster)]
-		if f != nil && (f.namespaces() != p.namespaces() || l.crosses(p) || !sees(l.nested, f, p.Session)) {
+		if f != nil && !l.mayFoster(f, p) {
 			continue
 		}
 		l.fosters[p.Pid] = f
@@ -171,6 +171,12 @@ func (l *planner) findFosters(order Order) {
 			l.home[p.Session] = f.Pid
 		}
 	}
+}
+
+// mayFoster reports whether a fork of f can get into p's namespaces. From the actor's own it can join all but another pid namespace.
+func (l *planner) mayFoster(f, p *Process) bool {
+	from, to := f.namespaces(), p.namespaces()
+	return (from == to || from == nest.Set{} && to.In[nest.Pid] == 0) && !l.crosses(p) && sees(l.nested, f, p.Session)
 }
 
 // findBirths decides, from the leaves up, how each process comes by its session.

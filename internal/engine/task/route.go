@@ -40,6 +40,8 @@ type route struct {
 	// before, and forks it. If founds is set, the namespace begins with it.
 	crosses, founds bool
 	before          []move
+	// born is its place after those.
+	born place
 	// early comes before it has threads, and late when the tree is whole.
 	early, late []move
 	// delay, unless it is 0, is the index of the step before which it makes the early moves and its threads.
@@ -121,6 +123,7 @@ func (s *State) tryRoutes(steps []step, delay bool) (map[pidns.ActorPID]*route, 
 			}
 			r.routes[p.Pid], to.group, birthGroup = to, cmp.Or(birthGroup, to.group), 0
 			r.cross(to, p)
+			to.born = to.place
 			switch threaded := len(p.Threads) > 1 || p.Exited != nil; {
 			case len(p.Threads) == 0:
 			case sharesDirectories[p.Pid] || threaded && !delay:
@@ -198,8 +201,11 @@ func (r *router) enter(to *route, p *Process, user nest.ID, all bool) (moves []m
 		}
 	}
 	if user != to.In[nest.User] {
-		if mayBecome(r.Users(to.In[nest.User]), to.ids, p.ids()) {
-			moves, to.ids = append(moves, move{from: to.place, become: p.ids()}), p.ids()
+		for _, ids := range []*Credentials{p.ids().levelled(r.Users(user)), p.ids()} {
+			if mayBecome(r.Users(to.In[nest.User]), to.ids, ids) {
+				moves, to.ids = append(moves, move{from: to.place, become: ids}), ids
+				break
+			}
 		}
 		moves = append(moves, r.join(to, p, user))
 	}

@@ -7,10 +7,13 @@ static void child(char *story) {
 		while (!syscall(SYS_clone, CLONE_PARENT, 0, 0, 0, 0)) pause();
 	} else if (!strstr(story, "confined") && !fork()) { // It leaves a fork that shares its pages, and is no longer its descendant.
 		if (!strcmp(story, "daemon")) setsid();
+		if (!strcmp(story, "own_network")) CHECK(!unshare(CLONE_NEWUSER | CLONE_NEWNET));
+		if (!strcmp(story, "own_pids")) CHECK(!unshare(CLONE_NEWUSER | CLONE_NEWPID)); // No restore forks that one from the child.
 		if (fork()) _exit(0);
 		for (;;) pause();
 	}
 	wait(0);
+	if (strstr(story, "own_")) while (!fork()) pause(); // It has pages to pass on itself.
 	CHECK(write(1, bytes, 1) == 1);
 	for (;;) pause();
 }
@@ -23,7 +26,7 @@ static void *parent(void *story) {
 	CHECK(read(ends[0], bytes, 1) == 1);
 	for (int i = 0; i < 3; i++) {
 		if (i) checkpoint();
-		CHECK(setpgid(pid, pid) == -1 && errno == EACCES);
+		CHECK(i && strstr(story, "forgets") ? !setpgid(pid, pid) : setpgid(pid, pid) == -1 && errno == EACCES);
 	}
 	// The fork is this thread's child too in two of the stories.
 	CHECK(!kill(pid, SIGKILL) && waitpid(pid, 0, __WNOTHREAD) == pid && !waitpid(-1, 0, WNOHANG | __WNOTHREAD) == (*(char *)story == 's'));
@@ -32,7 +35,7 @@ static void *parent(void *story) {
 
 int main(int argc, char **argv) {
 	if (argc > 2) child(argv[1]);
-	if (!strcmp(argv[1], "confined_ids")) CHECK(!setresgid(1000, 0, 0));
+	if (strstr(argv[1], "confined_ids")) CHECK(!setresgid(1000, 0, 0));
 	if (strstr(argv[1], "confined")) { // The parent is the first process of a sandbox.
 		int status;
 		CHECK(!unshare(CLONE_NEWUSER | CLONE_NEWPID));

@@ -1,5 +1,4 @@
-// Each story is a known issue: an ordinary state that is refused, or a call that a cut or restore changes.
-#include <sys/ptrace.h>
+// Each story is a known issue.
 
 static void sockets(void) {
 	struct rlimit files = {10000, 10000};
@@ -13,10 +12,6 @@ static void sockets(void) {
 }
 
 int main(int argc, char **argv) {
-	if (!strcmp(argv[1], "stranger")) { // It has no right to set its ids again.
-		if (!fork()) _exit(ptrace(PTRACE_TRACEME, 0, 0, 0) || setresuid(1, 2, 2) || raise(SIGUSR1));
-		CHECK(wait(0) > 0);
-	}
 	if (!strcmp(argv[1], "sockets")) sockets();
 	cut();
 }

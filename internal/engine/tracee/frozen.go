@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -109,7 +110,7 @@ func FinishFrozen(ctx context.Context, tids []pidns.HostPID, filters int, held f
 			if _, tried := whole[status.Tgid]; !tried {
 				whole[status.Tgid] = !slices.ContainsFunc(hostproc.ListThreads(status.Tgid), func(tid pidns.HostPID) bool {
 					sibling, _ := hostproc.ReadStatus(tid) // The seize tells of one that is gone.
-					return sibling.State != 'Z' && (isClosed(thawed) || (&Thread{Tid: tid, tracer: tr}).hold() != nil)
+					return sibling.State != 'Z' && (chans.IsClosed(thawed) || (&Thread{Tid: tid, tracer: tr}).hold() != nil)
 				})
 			}
 			if whole[status.Tgid] {

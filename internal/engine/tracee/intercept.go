@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -56,7 +57,7 @@ func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
 				return err
 			}
 		}
-		return e.follow(ctx, func() bool { return isClosed(load.Done()) })
+		return e.follow(ctx, func() bool { return chans.IsClosed(load.Done()) })
 	}, nil)
 	if err != nil {
 		return err
@@ -77,15 +78,6 @@ func (g *Group) Intercept(ctx context.Context, gate Gate, load Load) error {
 		}
 		return err
 	}, nil)
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 type interceptor struct {

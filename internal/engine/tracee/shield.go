@@ -3,8 +3,10 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +25,8 @@ const shieldCodeSize = 256
 
 // A shield is a group's count of the calls of Shield that are in progress.
 type shield struct {
+	wanted atomic.Bool // Shield has been called.
+
 	mu     sync.Mutex
 	users  int
 	lower  func(whole bool) error
@@ -36,14 +40,15 @@ type shield struct {
 // process has the descriptor latch any more. That is -1 for a group that does without the ptrace server.
 // If it dies, the root ends half way through that second, and the tree with it, unless f has succeeded by then.
 //
-// It returns [obstacle.Exposed] if the stop has left alone a sleeper that could wake meanwhile.
+// It returns [obstacle.Exposed] if the stop has left alone a sleeper that could ever wake by itself. [LeaveUntimed] leaves none.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func(latch int) error) (err error) {
-	if !p.group.allSheltered() || p.group.outlastsASleep() {
+	s := &p.group.shield
+	s.wanted.Store(true)
+	if slices.ContainsFunc(p.group.sleepers, func(t *Thread) bool { return t.mayWakeBy(math.MaxInt64) }) {
 		return obstacle.Exposed
 	}
-	s := &p.group.shield
 	s.mu.Lock()
 	if s.users == 0 {
 		s.lower, s.err = p.group.raiseShield()
@@ -64,6 +69,9 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 	}
 	return f(p.group.latch())
 }
+
+// WantedShield reports whether [Process.Shield] has been called, even in vain.
+func (g *Group) WantedShield() bool { return g.shield.wanted.Load() }
 
 // Pledge is for the process that has a shield's latch. If that dies before it has called redeem, the tree is killed and
 // so restored: what it had taken out of a queue is gone.

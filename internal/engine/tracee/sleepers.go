@@ -28,7 +28,9 @@ type Daring int
 // The degrees of daring.
 const (
 	StopAll Daring = iota
-	// LeaveSheltered leaves those that only a thread of the tree can wake.
+	// LeaveUntimed leaves those that only a thread of the tree can wake, however long the pause lasts.
+	LeaveUntimed
+	// LeaveSheltered also leaves those whose timeout or alarm is not due in a usual pause.
 	LeaveSheltered
 	// LeaveAll also leaves those that a packet or a timer's signal can, if they are many, or if no thread then has to be stopped.
 	LeaveAll
@@ -168,6 +170,8 @@ func (s *stopper) leaveSleepers(tids []pidns.HostPID) (others []pidns.HostPID) {
 	if s.options.Daring == StopAll || slices.ContainsFunc(tids, s.roster.traced) { // A debugger must be stopped with its threads.
 		s.calmUntil = math.MaxInt64
 		return tids
+	} else if s.options.Daring == LeaveUntimed {
+		s.calmUntil = math.MaxInt64
 	}
 	home, over := s.roster.namespace(s.root), hostproc.Monotonic()+min(s.options.Expected, leastSleep)
 	needed := func(tid pidns.HostPID) bool {
@@ -335,10 +339,9 @@ func (g *Group) allSheltered() bool {
 	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return !g.sheltered(t.sketch, t.Sleep) })
 }
 
-// outlastsASleep reports whether the pause has gone on for so long that a sleeper's timeout is near, or past.
-func (g *Group) outlastsASleep() bool {
-	soon := hostproc.Monotonic() + leastSleep/4
-	return soon > g.calmUntil && slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return t.Sleep.endsBefore(soon) })
+// mayWakeBy reports whether anything but a thread of the tree can end a sleeper's call by that time.
+func (t *Thread) mayWakeBy(then time.Duration) bool {
+	return t.Sleep.exposed || t.sketch.hasTimers(then) || t.Sleep.endsBefore(then)
 }
 
 // rouse stops sleepers of the tracer's. Their Sleep still describes them.
@@ -352,7 +355,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 // rouseAny is rouse for those of threads that are asleep, whatever their siblings do.
 func (tr *tracer) rouseAny(threads []*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
-	g, soon := tr.group, hostproc.Monotonic()+leastSleep/4
+	g := tr.group
 	slices.SortStableFunc(threads, func(a, b *Thread) int { return g.options.Roster.rank(b.Tid) - g.options.Roster.rank(a.Tid) }) // See order.go.
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
 		return obstacle.Exposed // Another could run beside its call.
@@ -360,10 +363,6 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 	for _, t := range threads {
 		if !t.Sleep.pulse.lasts(t.Tid) {
 			return obstacle.Woken
-		}
-		// One that wakes by itself just now could be back in the same call, with the same counts, when it stops.
-		if t.Sleep.exposed || t.sketch.hasTimers(soon) || t.Sleep.endsBefore(soon) {
-			g.woken.Store(true)
 		}
 	}
 	answers, failure := tr.askEach(threads, func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
@@ -382,6 +381,10 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 	}
 	naps := map[pidns.HostPID]restart.Nap{}
 	for _, t := range threads {
+		// One that has woken by itself meanwhile could be back in the same call, with the same counts.
+		if t.mayWakeBy(hostproc.Monotonic()) {
+			g.woken.Store(true)
+		}
 		k := sketchOf(t.Tid, t.sketch.address)
 		naps[t.Tid] = t.nap()
 		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].Lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -114,7 +115,7 @@ func (tr *tracer) do(f func() error) (err error) {
 	}
 	tr.busy.Lock()
 	defer tr.busy.Unlock()
-	if isClosed(tr.done) {
+	if chans.IsClosed(tr.done) {
 		return errReleased
 	}
 	if r, ok := tr.port.(*ptrace.Relay); ok {

@@ -23,18 +23,19 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 )
 
-// The numbers that [Choose] picks from are the minors from first up to end: a run for each slot, and
-// then spare ones. Those below are often the host's own.
+// The numbers that [Choose] picks from are the minors from first up to drawn: a run for each slot, and
+// then spare ones. Those below are often the host's own, and those from there up to end are for [Draw].
 const (
 	run   = 4
 	first = 1024
 	spare = first + run*spec.Slots
-	end   = spare + run*512
+	drawn = spare + run*512
+	end   = drawn + 4096
 )
 
 // InPool reports whether dev is one that [Choose] may pick.
 func InPool(dev uint64) bool {
-	return unix.Major(dev) == 0 && unix.Minor(dev) >= first && unix.Minor(dev) < end
+	return unix.Major(dev) == 0 && unix.Minor(dev) >= first && unix.Minor(dev) < drawn
 }
 
 // A Set is numbers that the caller has taken from the pool and not used yet.
@@ -50,6 +51,15 @@ type Set struct {
 //
 // User names whoever keeps its own actors' slots apart. A number that another has just given up is taken only if it is wanted.
 func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
+	return choose(wanted, user, func(s *Set, got []uint64) { s.takeOthers(got, slot) })
+}
+
+// Take is like [Choose], but takes no others.
+func Take(wanted []uint64) (*Set, []uint64, error) {
+	return choose(wanted, "", func(*Set, []uint64) {})
+}
+
+func choose(wanted []uint64, user string, fill func(s *Set, got []uint64)) (*Set, []uint64, error) {
 	p, err := findPool(dir)
 	if err != nil {
 		return nil, nil, err
@@ -66,7 +76,7 @@ func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
 		err = locked(unix.LOCK_EX, p.refill)
 	}
 	if err == nil && slices.Contains(got, 0) {
-		err = p.inside(func() error { s.take(wanted, got); s.takeOthers(got, slot); return nil })
+		err = p.inside(func() error { s.take(wanted, got); fill(s, got); return nil })
 	}
 	if err != nil {
 		s.Close()
@@ -109,7 +119,7 @@ func (s *Set) takeOthers(got []uint64, slot int) {
 		if !slices.Contains(got, 0) {
 			return
 		}
-		start, count = spare+run*rand.N((end-spare)/run), len(got)
+		start, count = spare+run*rand.N((drawn-spare)/run), len(got)
 	}
 }
 
@@ -136,20 +146,28 @@ func (s *Set) Use(mounts func() error) error { return locked(unix.LOCK_EX, mount
 // A file system ends whenever its last user does, under no lock, and the number that it frees may be
 // lower than dev. So a mount that got another number is undone, for as long as dev can still be had.
 func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) error {
+	return s.Make(dev, func(release func()) (uint64, error) {
+		if err := mount(release); err != nil {
+			return 0, err
+		}
+		var st unix.Stat_t
+		err := unix.Stat(path, &st)
+		return st.Dev, err
+	}, func() error { return unix.Unmount(path, 0) })
+}
+
+// Make is like [Set.Mount] for a file system that no path of the caller's leads to. Mount returns the number that it got.
+func (s *Set) Make(dev uint64, mount func(release func()) (uint64, error), unmount func() error) error {
 	have := dev != 0
 	for {
 		if err := s.pool.refill(); err != nil {
 			return err
 		}
-		if err := mount(func() { s.plugs[dev].Close(); delete(s.plugs, dev) }); err != nil || !have {
-			return err
-		}
-		var st unix.Stat_t
-		if err := unix.Stat(path, &st); err != nil || st.Dev == dev {
+		if got, err := mount(func() { s.plugs[dev].Close(); delete(s.plugs, dev) }); err != nil || !have || got == dev {
 			return err
 		}
 		// An overlay takes more numbers for its layers, and so may hold dev itself. A stranger may soon give it up.
-		if err := errors.Join(unix.Unmount(path, 0), reclaim([]uint64{dev}, s.pool.plug)); err != nil {
+		if err := errors.Join(unmount(), reclaim([]uint64{dev}, s.pool.plug)); err != nil {
 			return err
 		}
 		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {

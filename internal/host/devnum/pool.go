@@ -79,6 +79,12 @@ func OnOwnThread(f func() error) error {
 
 func plugPath(dev uint64) string { return "/" + strconv.Itoa(int(unix.Minor(dev))) }
 
+// plugged reports whether the pool has dev. The caller must be inside it.
+func plugged(dev uint64) bool {
+	var st unix.Stat_t
+	return unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
+}
+
 // refill plugs every free number below end.
 func (p *pool) refill() error {
 	plug, dev, err := newPlug()
@@ -107,10 +113,7 @@ func (p *pool) refill() error {
 
 // plug refills, and returns those of devs that belong in the pool and are still in use.
 func (p *pool) plug(devs []uint64) ([]uint64, error) {
-	settled := func(dev uint64) bool {
-		var st unix.Stat_t
-		return !InPool(dev) || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
-	}
+	settled := func(dev uint64) bool { return !InPool(dev) || plugged(dev) }
 	err := errors.Join(p.refill(), p.inside(func() error { devs = slices.DeleteFunc(devs, settled); return nil }))
 	return devs, err
 }

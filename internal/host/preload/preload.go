@@ -191,14 +191,6 @@ type space struct {
 	name string
 }
 
-// Together implements [page.Bundled]. Taking a page's neighbours saves faults here too.
-func (s space) Together(want page.Ranges) page.Ranges {
-	if below, ok := s.Space.(page.Bundled); ok {
-		return below.Together(want)
-	}
-	return want
-}
-
 func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	var held page.Ranges
 	byBlock := map[*block][]run{}

@@ -20,19 +20,21 @@ const (
 	lastHostID  = 0x6fff_0000
 )
 
-// claimDir holds a link for each range in use on this machine, by any worker. The
-// link points at its sandbox's cgroup, and a dangling one is free.
-const claimDir = "/run/stet-ids"
+// claims is a directory with a link for each range in use. The link points at its sandbox's cgroup, and a dangling one is free.
+// A worker can be stopped at any instant, so none waits for another.
+type claims string
 
-// claimIDs returns the first id of a range that is taken until the cgroup is removed.
-func claimIDs(cgroupDir string) (first int, err error) {
-	err = withClaims(func() error {
+// machineClaims are those of all workers on this machine.
+const machineClaims claims = "/run/stet-ids"
+
+// take returns the first id of a range that is taken until the cgroup is removed.
+func (c claims) take(cgroupDir string) (first int, err error) {
+	err = c.open(func(locks *os.File) error {
 		for first = firstHostID; first <= lastHostID; first += IDs {
-			link := filepath.Join(claimDir, strconv.Itoa(first))
-			if err := removeDangling(link); err != nil {
+			if err := c.removeDangling(locks, first); err != nil {
 				return err
 			}
-			if err := os.Symlink(cgroupDir, link); !errors.Is(err, fs.ErrExist) {
+			if err := os.Symlink(cgroupDir, c.link(first)); !errors.Is(err, fs.ErrExist) {
 				return err
 			}
 		}
@@ -41,37 +43,61 @@ func claimIDs(cgroupDir string) (first int, err error) {
 	return first, err
 }
 
-// releaseIDs removes the claims of cgroups that are gone.
-func releaseIDs() error {
-	return withClaims(func() error {
-		links, err := os.ReadDir(claimDir)
+// sweep removes the claims of cgroups that are gone.
+func (c claims) sweep() error {
+	return c.open(func(locks *os.File) error {
+		links, err := os.ReadDir(string(c))
 		for _, link := range links {
-			err = errors.Join(err, removeDangling(filepath.Join(claimDir, link.Name())))
+			if first, bad := strconv.Atoi(link.Name()); bad == nil {
+				err = errors.Join(err, c.removeDangling(locks, first))
+			}
 		}
 		return err
 	})
 }
 
-func removeDangling(link string) error {
-	_, err := os.Stat(link)
-	if errors.Is(err, fs.ErrNotExist) {
-		return os.RemoveAll(link)
+func (c claims) link(first int) string { return filepath.Join(string(c), strconv.Itoa(first)) }
+
+// removeDangling frees a range, unless another is doing so. The lock on its byte keeps the link the same from the look to the removal.
+func (c claims) removeDangling(locks *os.File, first int) (err error) {
+	if err := lockByte(locks, first, unix.F_WRLCK); errors.Is(err, unix.EAGAIN) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lockByte(locks, first, unix.F_UNLCK)) }()
+	if _, err := os.Lstat(c.link(first)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err = os.Stat(c.link(first)); errors.Is(err, fs.ErrNotExist) {
+		return os.Remove(c.link(first))
 	}
 	return err
 }
 
-func withClaims(f func() error) error {
-	if err := os.MkdirAll(claimDir, 0o700); err != nil {
+func lockByte(f *os.File, at int, how int16) error {
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: how, Start: int64(at), Len: 1})
+}
+
+// open calls f with the file whose bytes are the locks of the ranges.
+func (c claims) open(f func(locks *os.File) error) error {
+	if err := os.MkdirAll(string(c), 0o700); err != nil {
 		return err
 	}
-	dir, err := os.Open(claimDir)
+	locks, err := os.OpenFile(string(c)+".locks", os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer locks.Close()
+	dir, err := os.Open(string(c))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+	// A worker of version 4 knows only this lock, and takes it alone.
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_SH); err != nil {
 		return err
 	}
 	// A child that is being forked may share the descriptor, so closing is not enough.
-	return errors.Join(f(), unix.Flock(int(dir.Fd()), unix.LOCK_UN))
+	return errors.Join(f(locks), unix.Flock(int(dir.Fd()), unix.LOCK_UN))
 }

@@ -132,7 +132,7 @@ func destroy(dir string) (loops []string, err error) {
 	if err := cgroup.Remove(st.Cgroup); err != nil {
 		return nil, err
 	}
-	if err := releaseIDs(); err != nil {
+	if err := machineClaims.sweep(); err != nil {
 		return nil, err
 	}
 	return st.Loops, forget(dir)

@@ -192,7 +192,7 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 		return nil, err
 	}
 	defer group.Boost()() // Init loads in it, while a moved actor stands still.
-	if st.HostID, err = claimIDs(st.Cgroup.Unified); err != nil {
+	if st.HostID, err = machineClaims.take(st.Cgroup.Unified); err != nil {
 		return nil, fmt.Errorf("claim host ids: %w", err)
 	}
 	if st.OwnOffsets, err = ownOffsets(); err != nil {

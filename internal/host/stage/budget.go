@@ -14,8 +14,9 @@ import (
 const (
 	blockSize  = 2 << 20
 	blockPages = blockSize / page.Size
-	// idleLife is about how long a budget keeps memory that no stage uses.
-	idleLife = 30 * time.Second
+	// idleLife is about how long a budget keeps memory that no stage uses. It outlasts the default interval.
+	// Hot cuts need far more, and may be further apart, so after one of those it is hotIdleLife.
+	idleLife, hotIdleLife = 6 * time.Second, 30 * time.Second
 	// spillDepth is how many writes a node's stages queue at the disk, where actors' reads wait behind them.
 	spillDepth = 2
 	// A stage leaves one part in leaveShare of what the others have left, so that a small one always finds room.
@@ -45,6 +46,7 @@ type Budget struct {
 	idle     [][]byte // the longest idle first
 	unneeded int      // how many of those have stayed idle since the last trim
 	trimming bool
+	lastHot  time.Time // when a hot cut last asked for room
 }
 
 // NewBudget returns a budget of so many bytes. With zero, every page spills.
@@ -88,6 +90,7 @@ func (b *Budget) promise(want, held int64) (got int64, again <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	free := b.freeLocked(want)
+	b.lastHot = time.Now()
 	others := b.used + b.promised - held
 	if got = min(want, share(free, held)); got < want && others > (free+others)/leaveShare {
 		if b.freed == nil {
@@ -149,7 +152,11 @@ func (b *Budget) give(blocks ...[]byte) {
 func (b *Budget) trimLaterLocked() {
 	if !b.trimming && len(b.idle) > 0 {
 		b.trimming, b.unneeded = true, len(b.idle)
-		time.AfterFunc(idleLife, b.trim)
+		life := idleLife
+		if time.Since(b.lastHot) < hotIdleLife {
+			life = hotIdleLife
+		}
+		time.AfterFunc(life, b.trim)
 	}
 }
 

@@ -327,24 +327,30 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func TestBudgetGivesBackMemoryThatStaysIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := NewBudget(4 * blockSize)
-		idle := func() int {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			return len(b.idle)
-		}
-		take := func() []byte { return b.take(0, false) }
-		b.give(take(), take(), take())
-		b.give(take())
-		for _, want := range []int{3, 1, 0} {
-			if got := idle(); got != want {
-				t.Fatalf("%d blocks are idle, want %d", got, want)
+	for hot, life := range map[bool]time.Duration{false: idleLife, true: hotIdleLife} {
+		synctest.Test(t, func(t *testing.T) {
+			b := NewBudget(4 * blockSize)
+			idle := func() int {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				return len(b.idle)
 			}
-			time.Sleep(idleLife)
-			synctest.Wait()
-		}
-	})
+			if hot {
+				promised, _ := b.promise(blockSize, 0)
+				b.forgo(promised)
+			}
+			take := func() []byte { return b.take(0, false) }
+			b.give(take(), take(), take())
+			b.give(take())
+			for _, want := range []int{3, 1, 0} {
+				if got := idle(); got != want {
+					t.Fatalf("with a life of %v, %d blocks are idle, want %d", life, got, want)
+				}
+				time.Sleep(life)
+				synctest.Wait()
+			}
+		})
+	}
 }
 
 // BenchmarkReadBack reads a spilled dirty set that three rounds of random writes left.

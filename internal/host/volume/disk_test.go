@@ -159,6 +159,8 @@ func TestDiskMatchesModel(t *testing.T) {
 // A pages is a space in memory, whose present pages are filled with one byte each.
 type pages map[uint64]byte
 
+func (pages) Together(want page.Ranges) page.Ranges { return want }
+
 func (s pages) Present() (present page.Ranges) {
 	for off := range s {
 		present = present.Union(page.Ranges{{Start: off, End: off + page.Size}})

@@ -144,16 +144,9 @@ func (o *OnImage) Load(ctx context.Context, want page.Ranges, put func([]byte, u
 	return o.image.Load(ctx, o.shown.Intersect(want), put)
 }
 
-// Together implements [page.Bundled].
+// Together implements [page.Space].
 func (o *OnImage) Together(want page.Ranges) page.Ranges {
-	all := want
-	if own, ok := o.own.(page.Bundled); ok {
-		all = all.Union(own.Together(want))
-	}
-	if image, ok := o.image.(page.Bundled); ok {
-		all = all.Union(o.shown.Intersect(image.Together(o.shown.Intersect(want))))
-	}
-	return all
+	return o.own.Together(want).Union(o.shown.Intersect(o.image.Together(o.shown.Intersect(want))))
 }
 
 // eager returns the part of r that is fetched even if nobody reads it.

@@ -26,6 +26,8 @@ const (
 
 	// loopPatience is how long a restore waits for its device while an older copy of the actor gives it up.
 	loopPatience = 2 * time.Second
+	// insistence takes its place under [Insist]. On a saturated host a sandbox's end takes seconds.
+	insistence = 15 * time.Second
 	// loopLinger is how long to wait for the last user of a device to let go.
 	loopLinger = 3 * time.Second
 )
@@ -39,6 +41,7 @@ const (
 	Rehearse Older = iota // It may go on. Take another device, and say so in [Volume.Rehearsal].
 	Await                 // It is about to end.
 	Ignore                // It is cut off, and may stay for long. Take another device.
+	Insist                // It is about to end, and the actor could not run on another device.
 )
 
 // EndOlderCopy fails the volume that has device if it is actor id's from before epoch, so that its worker removes it.
@@ -103,6 +106,8 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 			return dev, nil
 		case errors.Is(err, unix.EBUSY) && !worthWaiting(c, st, time.Since(began)):
 			st.Loop = otherLoop(st.Loop, preferredLoop(c.ID))
+		case errors.Is(err, unix.EBUSY) && time.Since(began) > loopPatience:
+			time.Sleep(20 * time.Millisecond) // So the tries outlast the insistence.
 		case errors.Is(err, unix.EBUSY), errors.Is(err, unix.ENXIO), errors.Is(err, fs.ErrNotExist):
 			time.Sleep(2 * time.Millisecond) // in use, or just being removed
 		default:
@@ -121,6 +126,8 @@ func worthWaiting(c Config, st *state, waited time.Duration) bool {
 	switch {
 	case c.Base == nil || bound && !own:
 		return false
+	case c.Older == Insist:
+		return waited < insistence
 	case running && c.Older != Await:
 		st.Rehearsal = c.Older == Rehearse
 		return false

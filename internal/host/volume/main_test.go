@@ -60,6 +60,8 @@ func (im *image) setDown(t testing.TB, down bool) {
 
 func (im *image) Present() page.Ranges { return im.Blocks }
 
+func (*image) Together(want page.Ranges) page.Ranges { return want }
+
 func (im *image) Read(_ context.Context, p []byte, off uint64) error {
 	if err := im.reachable(); err != nil {
 		return err

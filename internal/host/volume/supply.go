@@ -217,14 +217,13 @@ func (s *supplier) load(ctx context.Context, o order, put func([]byte, uint64) e
 	if err != nil {
 		return err
 	}
-	bundled, ok := base.(page.Bundled)
 	switch {
-	case !ok || !o.Together:
+	case !o.Together:
 		return base.Load(ctx, o.Want, put)
 	case o.Want.Len() < smallRead:
-		return loadFirst(ctx, base, o.Want, bundled.Together(o.Want), put)
+		return loadFirst(ctx, base, o.Want, base.Together(o.Want), put)
 	}
-	return base.Load(ctx, bundled.Together(o.Want), put)
+	return base.Load(ctx, base.Together(o.Want), put)
 }
 
 // loadFirst loads a few bundles, and passes on the blocks of first before the others.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/jobs"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -19,9 +20,7 @@ type Activity struct {
 	Packets uint64
 	// Connected says that it has a TCP connection to the outside, and so may be waiting for an answer.
 	Connected bool
-	// HasJob says that one of its processes will go on by itself, and NextJob how soon.
-	HasJob  bool
-	NextJob time.Duration
+	jobs.Outlook
 }
 
 // Activity costs the kernel a walk of the host's TCP table.
@@ -30,7 +29,7 @@ func (in *parts) Activity() (a Activity, err error) {
 		return a, err
 	}
 	if err = in.sandbox.InProc(a.readNetwork); err == nil && !a.Connected {
-		a.NextJob, a.HasJob, err = in.tree.NextJob(in.tree.Session(mainSession))
+		a.Outlook, err = in.tree.Outlook(in.tree.Session(mainSession))
 	}
 	return a, err
 }

@@ -48,7 +48,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 		if sleptThroughJob := plan.Why == life.Resume && !actor.WakeAt.IsZero() && plan.Head.RollbackID == 0; sleptThroughJob || plan.Why == life.Recovery {
 			needs = needs.Later()
 		}
-		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan)
+		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan, needs)
 	}
 	if actor.Image != "" {
 		if err := in.useImage(ctx, &disk); err != nil {

@@ -48,6 +48,9 @@ func (l *loads) choose(id string, plan life.Plan, saved *packstore.Generation) *
 	switch plan.Why {
 	case life.Resume: // Less is loaded as quickly as it would be asked for.
 		d.Least = 64 << 20
+		if ranked := d.Bulk; !isHot(saved) { // Its caller waits for an answer, and it can work without the rest.
+			d.Bulk = func(ctx context.Context) context.Context { return ranked(engine.Gently(ctx)) }
+		}
 	case life.Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
 		d.Least = uint64(runtime.GOMAXPROCS(0)) * 192 << 20
 	default:

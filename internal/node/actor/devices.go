@@ -3,10 +3,13 @@ package actor
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -16,12 +19,14 @@ import (
 func (in *parts) Rehearsal() bool { return in.volume.Rehearsal() }
 
 // olderCopy says what a rebuild does about another worker on this machine that has the actor.
-func olderCopy(plan life.Plan) volume.Older {
+func olderCopy(plan life.Plan, needs engine.Needs) volume.Older {
 	switch {
 	case !plan.Final:
 		return volume.Rehearse
 	case plan.Why == life.Recovery:
 		return volume.Ignore
+	case plan.Why == life.Move && slices.ContainsFunc(needs.Held, func(h fds.Held) bool { return h.Writable && h.Locked }):
+		return volume.Insist
 	}
 	return volume.Await
 }
@@ -38,7 +43,7 @@ func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 		}
 		return err
 	}
-	now, lost := in.sandbox.Devices(), false
+	now, lost := in.sandbox.Devices(), !devnum.Free(needs.LockedTmpfs)
 	for dir, dev := range needs.Devices.Overlays {
 		lost = lost || now.Overlays[dir] != 0 && now.Overlays[dir] != dev
 	}

@@ -152,7 +152,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 	from := head.Latest()
 	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, in.host.config.Node, head.Epoch)
 	in.event("restore", "%s, in %v, from a cut %v old", note, round(took), round(time.Since(from.CutAt)))
-	if in.renumbered {
+	if in.renumbered || in.tree.RenumberedTmpfs() {
 		in.event("devices", "its files have other device numbers, as theirs are in use on %s", in.host.config.Node)
 	}
 	if head.Abandoned {

@@ -58,6 +58,9 @@ type Outcome struct {
 // cost returns the bytes that count against the budget.
 func (o Outcome) cost() float64 { return float64(o.Stored - min(o.Grown, o.Stored)) }
 
+// filling reports whether the actor is still filling its state.
+func (o Outcome) filling() bool { return o.Grown > small+o.Stored/16 }
+
 // A phase is how far an actor's checkpoint has come.
 type phase int
 
@@ -156,6 +159,9 @@ func (a *Actor) backlog(now time.Time) uint64 {
 	}
 	return a.size - min(a.sent, a.size)
 }
+
+// overtaking reports whether its cut is one that has not waited for the link.
+func (a *Actor) overtaking() bool { return a.phase > admitted && (a.hurried || a.answering) }
 
 // computing reports whether its cut is using a processor.
 func (a *Actor) computing(now time.Time) bool {

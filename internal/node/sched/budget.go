@@ -81,8 +81,11 @@ func repay(bytes float64, accounts []*account) float64 {
 	return max(0, bytes-owed)
 }
 
+// lendable returns how many more bytes an account may owe.
+func (b *budget) lendable(a *account) float64 { return b.rate*mostOwed.Seconds() - a.owed }
+
 // charge takes bytes from an account. It may owe some, so that one burst does not leave an actor unsaved afterwards.
 func (b *budget) charge(a *account, bytes float64) {
-	lent := max(0, min(bytes-a.credit, b.rate*mostOwed.Seconds()-a.owed))
+	lent := max(0, min(bytes-a.credit, b.lendable(a)))
 	a.credit, a.owed = a.credit-bytes+lent, a.owed+lent
 }

@@ -16,7 +16,7 @@ const (
 	processorShare, pauseShare, storeShare = 4, 33, 3
 	// longCut is when a cut stops counting as a user of a processor. It may be waiting for a disk.
 	longCut = 250 * time.Millisecond
-	// patience is the longest that a job gives way to restores, or to a large cut that sends nothing yet.
+	// patience is the longest that a job gives way to restores, moves and requests, or to a large cut that sends nothing yet.
 	patience = 5 * time.Second
 	// In a storm of failovers, a routine cut waits for stormPatience at most. Afterwards they come back over stormWake.
 	stormPatience, stormWake = 15 * time.Second, 5 * time.Second

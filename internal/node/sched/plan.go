@@ -123,7 +123,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		}
 		p.budget.charge(&a.account, cost)
 		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
-		if o.Grown > small+o.Stored/16 { // It is still filling its state, which is not saved until one more cut.
+		if o.filling() { // Its state is not saved until one more cut.
 			a.need, o.Faults = 0, 0
 		}
 		a.ahead, a.slow = false, o.Stored > small && now.Sub(a.captured) > followerAim
@@ -136,7 +136,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 	case o.Provisional:
 		a.size, a.pause, a.resting, a.fresh = o.Stored, smooth(a.pause, min(o.Pause, longCut)), false, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
-		a.rewritten = [2]float64{a.rewritten[1], o.cost()}
+		a.rewritten, a.filling = [2]float64{a.rewritten[1], o.cost()}, o.filling()
 		if a.lag(o); o.Promoted {
 			a.promoting, a.promoted, a.free = true, now, a.hurried
 		}
@@ -181,7 +181,7 @@ func (p *Plan) Step(now time.Time, link Uplink) (jobs []Job, again time.Time) {
 	for _, a := range p.actors {
 		accounts = append(accounts, &a.account)
 		room.count(now, a)
-		if a.promote(now) {
+		if a.promote(now, &p.budget) {
 			jobs = append(jobs, Job{Actor: a, Kind: Promote})
 		}
 		a.deadline, a.streamAt = a.due(affordable), a.streamDue(followerPeriod)
@@ -253,6 +253,8 @@ type room struct {
 	// sending has the actors whose large cuts have bytes to send.
 	sending   []*Actor
 	restoring bool
+	// overtaken says that a move or a request is using the link.
+	overtaken bool
 }
 
 func (r *room) count(now time.Time, a *Actor) {
@@ -262,6 +264,7 @@ func (r *room) count(now time.Time, a *Actor) {
 	if a.backlog(now) > 0 {
 		r.sending = append(r.sending, a)
 	}
+	r.overtaken = r.overtaken || a.overtaking()
 }
 
 // clear reports whether a large cut would wait for at most two windows. One that is no larger
@@ -285,11 +288,13 @@ func (r *room) admit(now time.Time, a *Actor) (Job, bool) {
 		a.ready = now
 	}
 	job := Job{Actor: a}
+	// Moves and requests can fill the link for as long as they keep coming.
+	overdue := r.overtaken && now.Sub(a.deadline) >= patience
 	fits := a.size <= small || r.clear(now, a.size) && !r.yields(now, a.ready)
 	switch {
 	case r.cutters > 0 && a.streams() && a.delivering == 0 && !now.Before(a.streamAt) && !r.yields(now, a.streamAt):
 		a.provisional, job.Provisional = true, true
-	case r.cutters <= 0 || r.link.Full && !a.asked:
+	case r.cutters <= 0 || r.link.Full && !a.asked && !overdue:
 		return job, false
 	case a.funded() && (fits || a.asked) && !a.streams():
 	case !now.Before(a.probe) && a.credit >= 0 && a.size > small && !a.ahead:

@@ -315,6 +315,42 @@ func TestANarrowLinkKeepsSmallCheckpointsYoung(t *testing.T) {
 	}
 }
 
+// Moves and requests skip the queue, and a drain makes them without a break for minutes.
+func TestMovesAndRequestsOnAFullLinkStarveNoActor(t *testing.T) {
+	for _, size := range []float64{1 << 20, 3 << 20, 6 << 20, 50 << 20} {
+		for _, moving := range []bool{true, false} {
+			w := newWorld(1, reference(budgetRate))
+			w.rate, w.latency = 10e6, 200*time.Millisecond
+			for range 30 {
+				w.add(load{Pace: "typical", First: 1e6, Curve: [][2]float64{{1, 30e3}}}, automatic)
+			}
+			for range 3 {
+				w.add(load{Pace: "hot", First: 8e6, Curve: [][2]float64{{1, 2e6}}}, automatic)
+			}
+			w.run(20 * time.Second)
+			for range 8 {
+				p := w.add(load{First: size, Curve: [][2]float64{{0.01, size}}}, Terms{})
+				var again func()
+				again = func() {
+					if moving {
+						w.plan.Hurry(w.now, p.actor)
+						p.cut(again)
+					} else {
+						p.ask()
+						w.after(100*time.Millisecond, again)
+					}
+				}
+				again()
+			}
+			w.forget()
+			w.run(3 * time.Minute)
+			if w.oldestOf("typical") > 15*time.Second || w.oldestOf("hot") > time.Minute {
+				t.Errorf("beside cuts of %.0f MB (moves: %v): %v", size/1e6, moving, w)
+			}
+		}
+	}
+}
+
 func TestAllAreSavedSoonAfterAnOutageOfTheStore(t *testing.T) {
 	w := settled(t, 1, reference(budgetRate), 45, 27, 0)
 	w.down = true

@@ -14,6 +14,8 @@ type lead struct {
 	streamAt           time.Time
 	// rewritten is what its last two held, less their growth. The lesser counts, so that one burst delays nobody.
 	rewritten [2]float64
+	// filling is [Outcome.filling] for the last.
+	filling bool
 	// delivering counts those that the follower is being sent, and promoting says that the store is being sent one.
 	delivering int
 	promoting  bool
@@ -80,12 +82,24 @@ func (a *Actor) streamDue(period time.Duration) time.Time {
 	return a.saved.Add(max(period, min(pauseShare*a.pause, a.Interval)))
 }
 
+// deposit returns the credit that a promotion needs. As a cut does, it may borrow the rest if the actor has calmed, or is filling its state.
+func (a *Actor) deposit(lendable float64) float64 {
+	least := a.unstored
+	if a.filling {
+		least = 0
+	} else if a.rewritten[1] <= small {
+		least = min(least, a.rewritten[1])
+	}
+	return max(least, a.unstored-lendable)
+}
+
 // promote reports whether a promotion begins now. One does only while its cut is fresh, or waits for a follower that is slow.
-func (a *Actor) promote(now time.Time) bool {
+func (a *Actor) promote(now time.Time, b *budget) bool {
 	timely := a.fresh || a.delivering > 0
-	if a.fresh = false; !a.ahead || !a.followed || !timely || a.promoting || a.phase != waiting || a.credit < a.unstored {
+	if a.fresh = false; !a.ahead || !a.followed || !timely || a.promoting || a.phase != waiting || a.credit < a.deposit(b.lendable(&a.account)) {
 		return false
 	}
-	a.promoting, a.promoted, a.promised, a.credit = true, now, a.unstored, a.credit-a.unstored
+	a.promoting, a.promoted, a.promised = true, now, a.unstored
+	b.charge(&a.account, a.promised)
 	return true
 }

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -209,5 +210,37 @@ func TestOneLargeProvisionalCutDelaysNoNeighbour(t *testing.T) {
 	w.run(30 * time.Second)
 	if neighbour.noteAge(); neighbour.worst > 4*time.Second {
 		t.Errorf("it was %v old", neighbour.worst)
+	}
+}
+
+// A compilation leaves an actor ahead of the store, and a hot neighbour leaves it only a share of the budget.
+func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
+	const rate = 10e6
+	for name, c := range map[string]struct {
+		last     Outcome
+		promoted bool
+	}{
+		"calm":                  {Outcome{Stored: 1e6, Backlog: 60e6}, true},
+		"filling its state":     {Outcome{Stored: 130e6, Grown: 100e6, Backlog: 60e6}, true},
+		"still rewriting":       {Outcome{Stored: 20e6, Backlog: 60e6}, false},
+		"more than may be owed": {Outcome{Stored: 1e6, Backlog: 200e6}, false},
+	} {
+		now := time.Unix(1e9, 0)
+		p := NewPlan(now, Config{Processors: 4, Bandwidth: rate, Policy: EqualShares})
+		a := p.Join(now, automatic)
+		p.Followed(a, true)
+		p.End(now, a, Outcome{Provisional: true, Ahead: true, Stored: 50e6, Backlog: 50e6})
+		now, c.last.Provisional, c.last.Ahead = now.Add(followerAim), true, true
+		p.Step(now, Uplink{})
+		p.End(now, a, c.last)
+		jobs, _ := p.Step(now, Uplink{})
+		if got := slices.Contains(jobs, Job{Actor: a, Kind: Promote}); got != c.promoted {
+			t.Errorf("%s: promoted is %v", name, got)
+		} else if got {
+			p.Promoted(now, a, Outcome{Committed: true, Stored: c.last.Backlog})
+			if unpaid := float64(c.last.Backlog) - rate*followerAim.Seconds(); a.owed < unpaid || a.credit < 0 {
+				t.Errorf("%s: it owes %.0f bytes of %.0f, with a credit of %.0f", name, a.owed, unpaid, a.credit)
+			}
+		}
 	}
 }

@@ -26,6 +26,9 @@ const (
 	napFactor, longNap, wakeAhead = 30, 10 * time.Minute, 5 * time.Second
 )
 
+// leastNap is the shortest wait of a job that is spent asleep.
+func leastNap(after time.Duration) time.Duration { return min(napFactor*min(after, longNap), longNap) }
+
 var errNotIdle = errors.New("the actor is not idle")
 
 // A sign is what an actor and its users have done so far.
@@ -43,6 +46,7 @@ type idleness struct {
 	first sign
 	// wakeable says that the leader can wake the actor for a timer.
 	wakeable atomic.Bool
+	timers   serverTimers
 }
 
 // observe reports whether, by s, the actor has been idle for at least d.
@@ -59,16 +63,26 @@ func (i *idleness) observe(now time.Time, s sign, d time.Duration) bool {
 	return idle >= d
 }
 
-// look reports whether the instance has been idle for long enough, and what it has done.
-func (r *running) look() (_ actor.Activity, idle bool) {
+// look reports whether the instance has been idle for long enough, and how soon it would have to be woken, or zero.
+func (r *running) look() (wake time.Duration, idle bool) {
 	activity, err := r.Activity()
 	if err != nil && r.live() {
 		slog.Warn("cannot tell whether an actor is idle", "actor", r.ID(), "error", err)
 	}
 	after := r.Spec().IdleAfter
-	working := activity.HasJob && (activity.NextJob < min(napFactor*min(after, longNap), longNap) || !r.idleness.wakeable.Load())
-	s := sign{activity, r.writes.Load(), err != nil || working || r.inUse() || !r.live()}
-	return activity, r.idleness.observe(time.Now(), s, after)
+	working := activity.HasJob && (activity.NextJob < leastNap(after) || !r.idleness.wakeable.Load())
+	now, s := time.Now(), sign{activity, r.writes.Load(), r.inUse()}
+	if err == nil && r.idleness.wakeable.Load() {
+		next, pending := r.idleness.timers.next(now, s, after)
+		if activity.HasJob && (!pending || activity.NextJob < next) {
+			next, pending = activity.NextJob, true
+		}
+		if pending {
+			wake, working = next-wakeAhead, working || next < 2*wakeAhead
+		}
+	}
+	s.used = s.used || err != nil || working || !r.live()
+	return wake, r.idleness.observe(now, s, after)
 }
 
 func (r *running) idle() bool {
@@ -79,14 +93,12 @@ func (r *running) idle() bool {
 // doze asks the leader to suspend the instance whenever it has been idle for long enough.
 func (w *worker) doze(r *running) {
 	after := r.Spec().IdleAfter
+	r.idleness.timers.begin(time.Now(), r.Spec())
 	for wait := time.Duration(0); after > 0 && timers.Sleep(r.ctx, wait) == nil; {
 		r.idleness.wakeable.Store(w.cluster.Load() >= version.Controls)
-		activity, idle := r.look()
+		wake, idle := r.look()
 		if wait = after / idleLooks; idle {
-			req := &v1.DozeRequest{Id: r.ID()}
-			if activity.HasJob {
-				req.WakeAfterMs = (activity.NextJob - wakeAhead).Milliseconds()
-			}
+			req := &v1.DozeRequest{Id: r.ID(), WakeAfterMs: wake.Milliseconds(), QuietMs: r.idleness.timers.quietAt(time.Now().Add(wake)).Milliseconds()}
 			ctx, cancel := context.WithTimeout(w.ctx, transferTimeout(r.Status().Memory))
 			_, err := w.control.Doze(ctx, connect.NewRequest(req))
 			cancel()

@@ -11,7 +11,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/status"
 	"github.com/stet-run/stet/internal/node/actor"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A statusService tells how a worker and its actors are doing.
@@ -21,9 +20,7 @@ type statusService struct{ *worker }
 func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	res := &v1.StatusResponse{}
 	if r := w.find(req.Msg.Metered); r != nil {
-		if in, ok := r.Instance.(interface{ Meter() heads.Meter }); ok {
-			res.Meter, _ = json.Marshal(in.Meter()) // It is of plain fields.
-		}
+		res.Meter, _ = json.Marshal(r.meter()) // It is of plain fields.
 	}
 	for _, id := range req.Msg.Ids {
 		if r := w.find(id); r != nil && w.shows(r) {

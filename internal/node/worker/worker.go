@@ -260,6 +260,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		}
 		group.Go(w.forwardUnderLease)
 		group.Go(w.watchUsage)
+		group.Go(w.keepMeters)
 		group.Go(w.watchStore)
 		group.Go(w.watchRevocations)
 		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), rpc.Vet(config.Identity, w.handler()))

@@ -15,6 +15,8 @@ import (
 // A blank is a saved log that is one empty page at that offset.
 type blank uint64
 
+func (blank) Together(want page.Ranges) page.Ranges { return want }
+
 func (b blank) Present() page.Ranges {
 	return page.Ranges{{Start: uint64(b), End: uint64(b) + page.Size}}
 }

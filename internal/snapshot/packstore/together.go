@@ -25,7 +25,7 @@ func newFramedSpace(s space) framedSpace {
 	})}
 }
 
-// Together implements [page.Bundled].
+// Together implements [page.Space].
 func (s framedSpace) Together(want page.Ranges) page.Ranges {
 	var all []page.Range
 	seen := map[*format.Frame]bool{}

@@ -24,7 +24,7 @@ const segmentSize = 32 << 20
 // segments at each start. A deletion only changes that index, so a restart brings back some
 // deleted blobs, as orphans for the audit.
 //
-// Lock order: appender.mu, tail.syncing, segmentLog.mu.
+// Lock order: appender.repairs, appender.mu, tail.syncing, segmentLog.mu.
 type segmentLog struct {
 	fs  vfs.FS
 	dir string
@@ -49,8 +49,10 @@ type place struct {
 
 // An appender writes to one segment after another.
 type appender struct {
-	mu   sync.Mutex
-	tail *tail // nil between segments
+	// repairs lets one repair at a time wait for mu, so that an upload queues behind no more.
+	repairs sync.Mutex
+	mu      sync.Mutex
+	tail    *tail // nil between segments
 }
 
 // A tail is a segment that is being written.
@@ -70,7 +72,8 @@ type Record struct {
 	// Bytes are [HeaderSize] bytes that the directory may overwrite, and then the blob's frames.
 	Bytes []byte
 
-	from place // of a record that is being copied out
+	from   place // of a record that is being copied out
+	repair bool
 }
 
 func openLog(disk vfs.FS, dir string, groups int, paged bool) (*segmentLog, error) {
@@ -220,6 +223,10 @@ func (l *segmentLog) append(a *appender, records []Record) error {
 
 // write adds records to the appender's segment, and returns the number of the first and where the last ends.
 func (l *segmentLog) write(a *appender, records []Record) (t *tail, first int, end int64, err error) {
+	if len(records) == 1 && records[0].repair {
+		a.repairs.Lock()
+		defer a.repairs.Unlock()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.tail != nil && l.spent(a.tail) {

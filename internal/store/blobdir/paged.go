@@ -44,6 +44,7 @@ func (s *Dir) Shards() Shards { return Shards{s} }
 
 // Put is like [Dir.PutCopy]. The shard takes the place of any earlier one with its ticket.
 func (s Shards) Put(r Record, why Purpose) error {
+	r.repair = why == Repair
 	why.part = true
 	return s.dir.putPaged(s.dir.shards, r, why)
 }

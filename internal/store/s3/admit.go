@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/lag"
 )
@@ -76,29 +77,20 @@ func (a *admission) enter(ctx context.Context, maxWait time.Duration) (leave fun
 	turn := make(chan struct{})
 	var place *list.Element
 	a.update(func() { place = a.waiting.PushBack(turn) })
-	if !closed(turn) {
+	if !chans.IsClosed(turn) {
 		select {
 		case <-turn:
 		case <-ctx.Done():
 		case <-time.After(maxWait):
 		}
 		a.update(func() { a.waiting.Remove(place) })
-		if !closed(turn) {
+		if !chans.IsClosed(turn) {
 			return nil, catalog.ErrBusy
 		}
 	}
 	t := &ticket{admission: a, began: time.Now()}
 	a.update(func() { t.overdue = time.AfterFunc(turnTime, t.expire) })
 	return func() { a.update(t.endLocked) }, nil
-}
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }
 
 // update applies a change, and begins the turns that then may.

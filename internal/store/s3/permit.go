@@ -28,7 +28,7 @@ const (
 )
 
 // workersRights gives, by prefix, the most that a worker does. [request.permitChange] narrows that to its own actors.
-// Beyond these it may write only its own lease.
+// Beyond these it may write only its own lease and meters.
 var workersRights = map[string]action{
 	"heads/":     write,
 	"data/":      remove,
@@ -80,7 +80,7 @@ func workerMay(worker, name string, does action) bool {
 	case does == read:
 		return name == pki.RevokedWorkersKey || name == pki.RevokedOthersKey ||
 			!slices.Contains([]string{"access/", "control/", recovery.GuardPrefix}, folder)
-	case name == "leases/"+worker:
+	case name == "leases/"+worker, name == "meters/"+worker:
 		return does <= write
 	}
 	return does <= workersRights[folder]

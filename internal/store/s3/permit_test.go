@@ -53,6 +53,8 @@ func TestAWorkersKeyDoesOnlyWhatAWorkerNeeds(t *testing.T) {
 		"DELETE /stet/heads/a":                            false,
 		"GET /stet/leases/other":                          true,
 		"PUT /stet/leases/w":                              true,
+		"PUT /stet/meters/w":                              true,
+		"PUT /stet/meters/w2":                             false,
 		"DELETE /stet/leases/w":                           false,
 		"PUT /stet/leases/w2":                             false,
 		"DELETE /stet/leases/other":                       false,

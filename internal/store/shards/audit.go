@@ -21,6 +21,8 @@ const (
 	// A round of routine audits takes one [replicator.Pace.Audit] for each groupsPerPace groups, and restPerShard for each shard in one, up to an hour.
 	groupsPerPace = 24
 	restPerShard  = 10 * time.Millisecond
+	// mendsAtOnce bounds the missing shards that wait for a turn or for the disk.
+	mendsAtOnce = 32
 	// mostMends bounds the stripes that one audit brings into memory.
 	mostMends = 1024
 	// manyMends can keep a slow node from being ready for long enough that its log should say why.
@@ -153,7 +155,7 @@ func (k *Keeper) mend(ctx context.Context) error {
 	if k.endangeredFirst(jobs); len(jobs) >= manyMends {
 		k.Local.Log.Info("rebuilding shards that this node has missed or lost", "missing", k.Missing())
 	}
-	return cmp.Or(each(ctx, jobs, 2*rebuildsAtOnce, func(j job) error {
+	return cmp.Or(each(ctx, jobs, mendsAtOnce, func(j job) error {
 		if _, err := k.rebuild(ctx, j); err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ type Keeper struct {
 	survey  atomic.Pointer[survey]
 	storing sync.Map // the tickets of uploads that are being written
 	turns   turns
-	notices notices
+	notices *notices
 	books   books
 	passes  passes
 	// lastHolding is the group that [Keeper.Holds] asks first.
@@ -72,7 +72,7 @@ func New(cfg Config) *Keeper {
 	return &Keeper{
 		Config: cfg, disk: cfg.BlobDir.Shards(),
 		books:   books{accounts: map[int]*account{}, wake: make(chan struct{}, 1)},
-		notices: notices{due: map[string]*notice{}},
+		notices: newNotices(),
 		passes:  passes{last: map[int]pass{}},
 	}
 }

@@ -88,6 +88,7 @@ func (k *Keeper) evacuateForever(ctx context.Context) {
 		if !k.inUse() {
 			continue
 		}
+		k.turns.sample(k.delay())
 		var jobs []job
 		led := slices.DeleteFunc(slices.Clone(k.Local.Host.Groups()), func(group int) bool { return !k.leads(group) })
 		k.passes.keepOnly(led)
@@ -258,10 +259,10 @@ func (k *Keeper) settle(ctx context.Context, group int, s catalog.Stripe) error 
 }
 
 func (k *Keeper) replicate(ctx context.Context, group int, s *catalog.Stripe) error {
-	if err := k.turns.take(ctx, k.margin(s), 1); err != nil {
+	if err := k.turns.take(ctx, k.margin(s), moved); err != nil {
 		return err
 	}
-	defer k.turns.give(1)
+	defer k.turns.give(moved.turns)
 	return k.Catalog.Replicate(ctx, group, s)
 }
 
@@ -271,11 +272,7 @@ func (k *Keeper) move(ctx context.Context, group int, s *catalog.Stripe, shard i
 	defer cancel()
 	made := catalog.Shard{Holder: to.Name, Blob: k.Catalog.Reserve(group, 1), Fold: s.Shards[shard].Fold}
 	defer k.Catalog.Release(group, made.Blob)
-	if j, builder := (job{group, *s, shard, made.Blob, to.ID}), k.builder(s.Shards[shard], to.ID); builder == k.Local.Self.ID {
-		made.Sum, err = k.rebuild(ctx, j)
-	} else {
-		err = k.call(ctx, builder, rebuildPath, j, nil, &made.Sum)
-	}
+	made.Sum, err = k.order(ctx, job{group, *s, shard, made.Blob, to.ID})
 	if err == nil {
 		err = k.Catalog.Commit(ctx, group, catalog.Command{Op: catalog.Move, Key: s.Key, Transfer: &catalog.Transfer{Stripe: s.ID, Moves: s.Moves, Shard: shard, To: made}})
 	}

@@ -8,18 +8,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/member"
-	"github.com/stet-run/stet/internal/store/roster"
 )
 
 // This file tells holders what their audits would only find later: that a shard is dropped, or was committed without them.
 
 const (
-	noticePath  = "/peer/shard/notice"
-	noticeEvery = 500 * time.Millisecond
+	noticePath = "/peer/shard/notice"
+	// Drops are told every noticeEvery. Missed shards are told at once, and then gathered for noticeGap.
+	noticeEvery, noticeGap = 500 * time.Millisecond, 20 * time.Millisecond
 )
 
 // A notice is all that one holder has yet to be told, by group.
@@ -45,8 +46,14 @@ func (n *notice) confine(groups int, leads func(group int) bool) {
 }
 
 type notices struct {
-	mu  sync.Mutex
-	due map[string]*notice // by holder
+	mu sync.Mutex
+	// Both are by holder. Each has one notice at most that is sent and not answered.
+	due, sent map[string]*notice
+	wake      chan struct{}
+}
+
+func newNotices() *notices {
+	return &notices{due: map[string]*notice{}, sent: map[string]*notice{}, wake: make(chan struct{}, 1)}
 }
 
 func (n *notices) forLocked(holder string) *notice {
@@ -58,7 +65,7 @@ func (n *notices) forLocked(holder string) *notice {
 
 // Observing returns an observer of the groups that tells both next and the keeper.
 func (k *Keeper) Observing(next groups.Observer) groups.Observer {
-	return observer{next, &k.notices, k.Bin}
+	return observer{next, k.notices, k.Bin}
 }
 
 type observer struct {
@@ -77,37 +84,70 @@ func (o observer) Applied(group int, effects catalog.Effects) {
 	}
 	for _, shard := range effects.WantedShards {
 		o.notices.forLocked(shard.Holder).Wanted[group] = true
+		chans.Signal(o.notices.wake)
 	}
 }
 
 // notifyForever has only a group's leader tell of dropped shards, and once. All its replicas tell of wanted ones, until they are heard.
 func (k *Keeper) notifyForever(ctx context.Context) {
-	for timers.Sleep(ctx, timers.UntilBeat(noticeEvery)) == nil {
-		k.notices.mu.Lock()
-		due := k.notices.due
-		k.notices.due = map[string]*notice{}
-		k.notices.mu.Unlock()
-		var calls sync.WaitGroup
-		for holder, n := range due {
-			n.confine(k.View.Groups(), k.leads)
-			if m, ok := k.look().byName[holder]; ok && len(n.Dropped)+len(n.Wanted) > 0 {
-				calls.Go(func() { k.notify(ctx, m, n) })
-			}
+	beat := time.NewTimer(timers.UntilBeat(noticeEvery))
+	defer beat.Stop()
+	send := func(all bool) {
+		for holder, n := range k.notices.take(all) {
+			k.wg.Go(func() { k.notices.settle(holder, k.notify(ctx, holder, n)) })
 		}
-		calls.Wait()
+	}
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-beat.C:
+			send(true)
+			beat.Reset(timers.UntilBeat(noticeEvery))
+		case <-k.notices.wake:
+			send(false)
+			_ = timers.Sleep(ctx, noticeGap)
+		}
 	}
 }
 
-func (k *Keeper) notify(ctx context.Context, m roster.Member, n *notice) {
+// take returns the notices that can be sent: all, or those of missed shards. Each must be settled.
+func (n *notices) take(all bool) map[string]*notice {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	taken := map[string]*notice{}
+	for holder, due := range n.due {
+		if n.sent[holder] == nil && (all || len(due.Wanted) > 0) {
+			taken[holder], n.sent[holder] = due, due
+			delete(n.due, holder)
+		}
+	}
+	return taken
+}
+
+func (n *notices) settle(holder string, done bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !done {
+		maps.Copy(n.forLocked(holder).Wanted, n.sent[holder].Wanted)
+	} else if next := n.due[holder]; next != nil && len(next.Wanted) > 0 {
+		chans.Signal(n.wake)
+	}
+	delete(n.sent, holder)
+}
+
+// notify reports whether the holder has heard, or need not.
+func (k *Keeper) notify(ctx context.Context, holder string, n *notice) (done bool) {
+	n.confine(k.View.Groups(), k.leads)
+	m, ok := k.look().byName[holder]
+	if !ok || len(n.Dropped)+len(n.Wanted) == 0 {
+		return true
+	} else if m.ID == k.Local.Self.ID {
+		_, _ = k.serveNotice(ctx, *n)
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
 	defer cancel()
-	if m.ID == k.Local.Self.ID {
-		_, _ = k.serveNotice(ctx, *n)
-	} else if !k.Local.Mesh.Alive(m.ID) || k.call(ctx, m.ID, noticePath, n, nil, nil) != nil {
-		k.notices.mu.Lock()
-		defer k.notices.mu.Unlock()
-		maps.Copy(k.notices.forLocked(m.Name).Wanted, n.Wanted)
-	}
+	return k.Local.Mesh.Alive(m.ID) && k.call(ctx, m.ID, noticePath, n, nil, nil) == nil
 }
 
 func (k *Keeper) serveNotice(_ context.Context, n notice) (struct{}, error) {
@@ -122,17 +162,23 @@ func (k *Keeper) serveNotice(_ context.Context, n notice) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// checkNotices fails while a node that answers may take itself for whole, and is not.
-func (k *Keeper) checkNotices() error {
-	var lacking []string
-	k.notices.mu.Lock()
-	for holder, n := range k.notices.due {
-		if len(n.Wanted) > 0 {
-			lacking = append(lacking, holder)
+// unaware returns the holders that have not answered a notice of missed shards.
+func (n *notices) unaware() (holders []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, open := range []map[string]*notice{n.due, n.sent} {
+		for holder, notice := range open {
+			if len(notice.Wanted) > 0 {
+				holders = append(holders, holder)
+			}
 		}
 	}
-	k.notices.mu.Unlock()
-	for _, holder := range lacking {
+	return holders
+}
+
+// checkNotices fails while a node that answers may take itself for whole, and is not.
+func (k *Keeper) checkNotices() error {
+	for _, holder := range k.notices.unaware() {
 		if k.Local.Mesh.Alive(k.look().byName[holder].ID) {
 			return fmt.Errorf("%s has yet to hear of shards that it lacks", holder)
 		}

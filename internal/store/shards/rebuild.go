@@ -3,6 +3,7 @@ package shards
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,14 +22,6 @@ import (
 const (
 	rebuildPath = "/peer/shard/rebuild"
 	deliverPath = "/peer/shard/deliver"
-	// rebuildsAtOnce bounds the shards that one node rebuilds.
-	rebuildsAtOnce = 4
-	// A turn rests for as long as it has worked, and as long again for each lagPerRest that the node's processors are behind, up to longestRest.
-	lagPerRest, longestRest = 2 * time.Millisecond, time.Second
-	// A dead node's shard takes all of a node's turns, as every node makes those. It has a rest for each delayPerRest of the node's lag and of its commits, up to mostRests.
-	delayPerRest, mostRests = 8 * time.Millisecond, 3
-	// safeMargin is how many more shards a stripe must be able to lose for its repair to give way to clients.
-	safeMargin = 2
 )
 
 // A job is one shard to be made from the rest of its stripe, or copied from its holder.
@@ -62,27 +55,49 @@ func (k *Keeper) endangeredFirst(jobs []job) {
 	slices.SortStableFunc(jobs, func(a, b job) int { return margins[a.Stripe.ID] - margins[b.Stripe.ID] })
 }
 
-// rebuild makes a shard, has it stored, and returns its sum.
-func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
-	margin, weight := k.margin(&j.Stripe), 1
-	if margin >= safeMargin && j.Blob != j.Stripe.Shards[j.Shard].Blob && !k.well(k.look().byName[j.Stripe.Shards[j.Shard].Holder].ID) {
-		weight = rebuildsAtOnce
+func (k *Keeper) shareOf(j job, margin int) share {
+	switch shard := j.Stripe.Shards[j.Shard]; {
+	case margin < safeMargin:
+		return endangered
+	case j.Blob == shard.Blob:
+		return missed
+	case k.well(k.look().byName[shard.Holder].ID):
+		return moved
 	}
-	if err := k.turns.take(ctx, margin, weight); err != nil {
+	return orphaned
+}
+
+// rebuild makes a shard, has it stored, and returns its sum.
+func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, err error) {
+	margin := k.margin(&j.Stripe)
+	share := k.shareOf(j, margin)
+	if err := k.turns.take(ctx, margin, share); err != nil {
 		return 0, err
 	}
-	defer func(began time.Time) {
-		// So repair slows down with whatever is scarce: links, disks or processors.
-		rests := 1 + k.Local.Lag()/lagPerRest
-		if margin < safeMargin {
-			rests = 0
-		} else if weight > 1 {
-			rests = min((k.Local.Lag()+k.Local.Host.CommitTime())/delayPerRest, mostRests)
-		}
-		time.AfterFunc(min(time.Since(began)*rests, longestRest), func() { k.turns.give(weight) })
-	}(time.Now())
+	began := time.Now()
+	endTurn := sync.OnceFunc(func() {
+		time.AfterFunc(k.turns.rest(share, time.Since(began), k.delay()), func() { k.turns.give(share.turns) })
+	})
+	defer endTurn()
 	e := catalog.Extent{Blob: j.Blob, Size: j.Stripe.Extent(j.Shard).Size}
-	shard, release := buffer.Get(e.Size)
+	memory, release := buffer.Get(blobdir.Paged(e.Size))
+	defer release()
+	r := blobdir.Record{Group: k.Bin(j.Stripe.Key), Extent: e, Bytes: memory}
+	if sum, err = k.compute(ctx, j, r); err != nil {
+		return 0, err
+	}
+	if j.To != k.Local.Self.ID {
+		return sum, k.call(ctx, j.To, deliverPath, delivery{r.Group, e}, framesOf(r), nil)
+	}
+	if j.Blob == j.Stripe.Shards[j.Shard].Blob {
+		endTurn() // So up to mendsAtOnce share a sync.
+	}
+	return sum, k.disk.Put(r, blobdir.Repair)
+}
+
+// compute fills a record with a job's shard, and returns its sum.
+func (k *Keeper) compute(ctx context.Context, j job, r blobdir.Record) (sum uint32, _ error) {
+	shard, release := buffer.Get(r.Size)
 	defer release()
 	if err := k.reader(&j.Stripe, rebuildHedge).ReadShard(ctx, j.Shard, shard, 0); err != nil {
 		return 0, fmt.Errorf("%s: %q", j.Stripe.Key[1:], err.Error())
@@ -91,16 +106,7 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, _ error) {
 	if !j.Stripe.Shards[j.Shard].Matches(sum, erasure.FoldOf(shard)) {
 		return 0, fmt.Errorf("%s: shard %d comes out with another checksum than it was stored with", j.Stripe.Key[1:], j.Shard)
 	}
-	memory, release := buffer.Get(blobdir.Paged(e.Size))
-	defer release()
-	r := blobdir.Record{Group: k.Bin(j.Stripe.Key), Extent: e, Bytes: memory}
-	if err := blobdir.Fill(r.Frames(), e.Blob, 0, bytes.NewReader(shard)); err != nil {
-		return 0, err
-	}
-	if j.To != k.Local.Self.ID {
-		return sum, k.call(ctx, j.To, deliverPath, delivery{r.Group, e}, framesOf(r), nil)
-	}
-	return sum, k.disk.Put(r, blobdir.Repair)
+	return sum, blobdir.Fill(r.Frames(), r.Blob, 0, bytes.NewReader(shard))
 }
 
 // A delivery is a shard that another node has rebuilt.
@@ -113,6 +119,20 @@ func (k *Keeper) serveDelivery(req *http.Request, d delivery, _ io.Writer) error
 	return k.withFrames(req, d.Bin, d.Extent, func(r blobdir.Record) error { return k.disk.Put(r, blobdir.Repair) })
 }
 
+// order has a job done by the first builder that gets to it, so that a slow one takes fewer.
+func (k *Keeper) order(ctx context.Context, j job) (sum uint32, err error) {
+	for {
+		if builder := k.builder(j.Stripe.Shards[j.Shard], j.To); builder == k.Local.Self.ID {
+			sum, err = k.rebuild(ctx, j)
+		} else {
+			err = k.call(ctx, builder, rebuildPath, j, nil, &sum)
+		}
+		if !errors.Is(err, catalog.ErrBusy) || ctx.Err() != nil {
+			return sum, err
+		}
+	}
+}
+
 // builder returns the node that makes a shard for another. To compute one takes five or seven times its bytes, so any node does that, and not the few that can hold it.
 func (k *Keeper) builder(shard catalog.Shard, to roster.NodeID) roster.NodeID {
 	v := k.look()
@@ -120,46 +140,4 @@ func (k *Keeper) builder(shard catalog.Shard, to roster.NodeID) roster.NodeID {
 		return other.ID
 	}
 	return to
-}
-
-// turns lets a few rebuilds run at once, those with the least margin first. The zero value is ready.
-type turns struct {
-	mu      sync.Mutex
-	running int
-	waiting []*waiter
-}
-
-type waiter struct {
-	margin, weight int
-	turn           chan struct{}
-}
-
-func (t *turns) take(ctx context.Context, margin, weight int) error {
-	w := &waiter{margin, weight, make(chan struct{})}
-	t.update(func() { t.waiting = append(t.waiting, w) })
-	select {
-	case <-w.turn:
-		return nil
-	case <-ctx.Done():
-	}
-	t.update(func() {
-		if i := slices.Index(t.waiting, w); i >= 0 {
-			t.waiting = slices.Delete(t.waiting, i, i+1)
-		} else {
-			t.running -= weight
-		}
-	})
-	return ctx.Err()
-}
-
-func (t *turns) give(weight int) { t.update(func() { t.running -= weight }) }
-
-func (t *turns) update(change func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	change()
-	slices.SortStableFunc(t.waiting, func(a, b *waiter) int { return a.margin - b.margin })
-	for ; t.running < rebuildsAtOnce && len(t.waiting) > 0; t.running, t.waiting = t.running+t.waiting[0].weight, t.waiting[1:] {
-		close(t.waiting[0].turn)
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/node/network"
@@ -120,7 +121,12 @@ func (c *Cluster) readBundles(context.Context) error {
 	}
 	endpoints, _ := local.Find(c.dir)
 	shared.S3Endpoints = endpoints.S3
+	identity, err := pki.Parse([]byte(admin.Identity))
+	if err != nil {
+		return err
+	}
 	c.Target.Store = shared.S3()
+	c.Target.Store.Certificates = identity.ClientTLS(pki.Store).Certificates // Once a node has left, the key alone opens nothing.
 	c.Target.API, err = admin.Client()
 	return err
 }

@@ -21,6 +21,8 @@ type Plan struct {
 	Seed uint64
 	// Faults is how many to inject at least. Each node that is hit counts as one.
 	Faults int
+	// For, unless it is zero, is the age of the run after which no episode begins, however few there have been.
+	For time.Duration
 	// Stories, if not empty, are played one at a time and in order, each at least
 	// once. Otherwise stories are drawn from all, up to three at once.
 	Stories []string
@@ -95,7 +97,7 @@ func (p Plan) episode(n int, random *rand.Rand) (drawn []story) {
 // Source plays a valid plan. The cluster must mend itself after each episode.
 func (c *Cluster) Source(p Plan) record.Source {
 	return func(ctx context.Context, r *record.Recorder) error {
-		for n := 0; r.Faults() < p.Faults || n < len(p.Stories); n++ {
+		for n := 0; (r.Faults() < p.Faults || n < len(p.Stories)) && (p.For == 0 || r.Now() < p.For); n++ {
 			random := rand.New(rand.NewPCG(p.Seed, uint64(n)))
 			drawn := p.episode(n, random)
 			errs := make([]error, len(drawn))
@@ -103,6 +105,7 @@ func (c *Cluster) Source(p Plan) record.Source {
 			for i, story := range drawn {
 				s := &scene{c: c, r: r, ctx: ctx, lane: story.lane, Rand: rand.New(rand.NewPCG(random.Uint64(), 0))}
 				p.Log.Info(story.name, "episode", n, "at", r.Now().Round(time.Millisecond), "faults", r.Faults())
+				r.Story(story.name)
 				playing.Go(func() {
 					if s.wait(0.2, 0.6); i > 0 {
 						s.wait(0, 5)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/record"
 )
 
 // spotNotice has a worker drain itself, which must cost no work, and then takes its host away.
@@ -40,9 +42,13 @@ func slowSuccessor(s *scene) {
 	if slow[0] == node {
 		slow = slow[1:]
 	}
-	s.inflict(history.Fault{Kind: history.Isolate, Node: slow[0], Direction: "in"}, s.command("slow", slow[0]), s.command("heal", slow[0]))
+	s.slow(slow[0])
 	s.fail("kill", node)
 	s.replaced(node)
+}
+
+func (s *scene) slow(node string) {
+	s.inflict(history.Fault{Kind: history.Isolate, Node: node, Direction: "in"}, s.command("slow", node), s.command("heal", node))
 }
 
 // firstZone returns the nodes of a lane that 'stet up' puts in the first of three zones.
@@ -61,4 +67,55 @@ func zoneLost(s *scene) {
 	}
 	s.fail("kill", dead...)
 	s.replaced(dead...)
+}
+
+// zoneLostInDrain kills every node of a zone, with its gateway and egress node, while a worker of another is drained. It needs a cluster with zones.
+func zoneLostInDrain(s *scene) {
+	node := s.pick("worker-2", "worker-3")
+	drained := beside(func() { _ = s.r.Drain(s.ctx, node, record.Patience) }) // The history has its error.
+	s.wait(0, 0.5)
+	for _, role := range []lane{onWorkers, onStores, onControllers, onGateway, onEgress} {
+		for _, dead := range s.firstZone(role) {
+			s.inflict(history.Fault{Kind: "kill", Node: dead}, func() error { return nil }, s.command("start", dead))
+		}
+	}
+	s.do(s.command("kill", "zone-1"))
+	// The judge stops its own clock while any gateway is down.
+	s.r.Expect(s.ctx, history.OutlivesZone, time.Minute, func() error { s.replaced(s.firstZone(onWorkers)...); return nil })
+	drained()
+	s.mend()
+	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}
+
+// containerStop sends SIGTERM to a worker that is set to drain itself, and takes its host away as soon as the process has ended.
+func containerStop(s *scene) {
+	_, node := s.victim()
+	s.configure(node, "on-stop: drain")
+	s.do(func() error {
+		return s.r.Handover(s.ctx, history.Handover{Verb: "notice", Node: node}, func(context.Context) error {
+			s.holdKeeper(node)
+			old := s.process(node, func(pid int) bool { return pid != 0 })
+			s.do(func() error { return unix.Kill(old, unix.SIGTERM) })
+			s.process(node, func(pid int) bool { return pid != old })
+			return s.err
+		})
+	})
+	s.fail("wipe", node)
+}
+
+// shortOfMemory tells a worker that it has less memory than its actors hold. They may then be moved off it, and lose nothing.
+func shortOfMemory(s *scene) {
+	_, node := s.victim()
+	s.underStrain(node, func() {
+		s.r.Outgrow(s.ctx, node, func() { s.configure(node, "memory: 128MiB") })
+		s.terminate(node)
+		s.settle()
+	})
+}
+
+// underStrain lets the cluster move actors off a worker during play.
+func (s *scene) underStrain(node string, play func()) {
+	s.do(func() error {
+		return s.r.Handover(s.ctx, history.Handover{Verb: history.Rebalancing, Node: node}, func(context.Context) error { play(); return s.err })
+	})
 }

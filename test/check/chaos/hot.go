@@ -16,7 +16,13 @@ import (
 // hotBandwidth is what workers may send the store in a plan that has one of them. It keeps that actor waiting.
 const hotBandwidth = 4_000_000
 
+// crowd is one hot actor more than a worker keeps.
+const crowd = 5
+
 func (p Plan) bandwidth() int {
+	if slices.Contains(p.Stories, "hot-crowd") {
+		return crowd * hotBandwidth
+	}
 	if slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
 		return hotBandwidth
 	}
@@ -110,4 +116,84 @@ func hotStoreFails(s *scene) {
 	}
 	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(onStores)[s.IntN(3):]...)
 	s.wait(3, 14)
+}
+
+// hotInCall fails the owner or the follower while a call has the store catch up.
+func hotInCall(s *scene) {
+	actor, owner, follower := s.ahead()
+	defer beside(s.losslessCall(actor))()
+	s.wait(0, 1.5)
+	node := s.pick(owner, follower)
+	s.fail(s.anyEnd(), node)
+	s.replaced(node)
+	s.mend()
+}
+
+// hotStoreFailsFirst has promotions wait for the store, and the owner fail before that is back.
+func hotStoreFailsFirst(s *scene) {
+	_, owner, _ := s.ahead()
+	s.wait(2, 5)
+	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(onStores)[s.IntN(2):]...)
+	s.wait(1, 8)
+	s.fail(s.anyEnd(), owner)
+	s.wait(0, 6)
+}
+
+// hotSpoiltCut damages the follower's cut and mirror as the owner dies.
+func hotSpoiltCut(s *scene) {
+	_, owner, follower := s.ahead()
+	damage := func() error { return spoil(s.Rand, filepath.Join(s.c.disk(follower), "warm")) }
+	if s.IntN(2) == 0 {
+		damage = func() error { return flip(s.Rand, filepath.Join(s.c.disk(follower), "warm"), 3) }
+	}
+	s.inflict(history.Fault{Kind: history.Spoil, Node: follower}, damage, func() error { return nil })
+	s.fail("kill", owner)
+	s.replaced(owner)
+}
+
+// hotDeathInStripe kills a worker that sends large packs without a rest, while one store node is slow to take its part of each.
+func hotDeathInStripe(s *scene) {
+	actor := s.r.Find(history.Hot)
+	s.slow(s.nodes(onStores)[0])
+	stop, wait := s.keepSaving(actor)
+	defer wait()
+	s.wait(0.5, 3)
+	node := s.r.Node(actor)
+	s.fail("kill", node)
+	stop()
+	s.replaced(node)
+}
+
+// strike fails the worker of an errand's actor until the others run elsewhere.
+func (s *scene) strike(node string) {
+	s.fail(s.anyEnd(), node)
+	s.replaced(node)
+}
+
+func hotRestart(s *scene) {
+	delay := record.Patience
+	if s.IntN(2) == 0 {
+		delay = time.Duration(s.Float64() * float64(time.Second))
+	}
+	s.r.RestartFollowed(s.ctx, delay, s.strike)
+}
+
+// hotCrowd waits until one of too many hot actors is moved, and kills the worker that it went to. It needs five of them, and --node.
+func hotCrowd(s *scene) {
+	first := s.r.Find(history.Hot)
+	node := s.r.Node(first)
+	heir := node
+	s.underStrain(node, func() {
+		s.do(func() error {
+			return s.r.Await(s.ctx, func() []string {
+				for actor := first; actor < first+crowd; actor++ {
+					if heir = s.r.Node(actor); heir != node {
+						return nil
+					}
+				}
+				return []string{"no hot actor leaves " + node}
+			})
+		})
+	})
+	s.strike(heir)
 }

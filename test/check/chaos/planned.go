@@ -16,22 +16,35 @@ import (
 func (s *scene) terminate(node string) { s.terminateAs(history.Terminate, node) }
 
 func (s *scene) terminateAs(kind, node string) {
-	var old int
-	await := func(done func(pid int) bool) error {
-		return s.r.Await(s.ctx, func() []string {
-			if info, err := local.Describe(s.c.dir, node); err != nil || info.Pid == 0 || !done(info.Pid) {
-				return []string{fmt.Sprint(node, " has no new process")}
-			}
-			return nil
-		})
-	}
-	s.do(func() error { return await(func(pid int) bool { old = pid; return true }) })
-	s.inflict(history.Fault{Kind: kind, Node: node},
-		func() error { return unix.Kill(old, unix.SIGTERM) }, func() error { return await(func(pid int) bool { return pid != old }) })
+	old := s.process(node, func(pid int) bool { return pid != 0 })
+	s.inflict(history.Fault{Kind: kind, Node: node}, func() error { return unix.Kill(old, unix.SIGTERM) }, func() error {
+		return s.awaitProcess(node, func(pid int) bool { return pid != 0 && pid != old })
+	})
+}
+
+// process returns the pid of a node's process, or 0 for none, as soon as wanted takes it.
+func (s *scene) process(node string, wanted func(pid int) bool) (found int) {
+	s.do(func() error { return s.awaitProcess(node, func(pid int) bool { found = pid; return wanted(pid) }) })
+	return found
+}
+
+func (s *scene) awaitProcess(node string, wanted func(pid int) bool) error {
+	return s.r.Await(s.ctx, func() []string {
+		if info, err := local.Describe(s.c.dir, node); err != nil || !wanted(info.Pid) {
+			return []string{fmt.Sprint("the process of ", node, " does not end or start")}
+		}
+		return nil
+	})
 }
 
 // terminateSlowly is terminate with a supervisor that starts no new process until release is called.
 func (s *scene) terminateSlowly(node string) (release func()) {
+	release = s.holdKeeper(node)
+	s.terminate(node)
+	return release
+}
+
+func (s *scene) holdKeeper(node string) (release func()) {
 	var keepers []int
 	signal := func(sig unix.Signal) {
 		for _, pid := range keepers {
@@ -40,8 +53,19 @@ func (s *scene) terminateSlowly(node string) (release func()) {
 	}
 	s.do(func() (err error) { keepers, err = s.c.find(node, keeper); return err })
 	signal(unix.SIGSTOP)
-	s.terminate(node)
 	return func() { signal(unix.SIGCONT) }
+}
+
+// configure restarts a node in good order with a further setting. The process after that lacks it again.
+func (s *scene) configure(node, setting string) {
+	path := config.BundlePath(s.c.dir, node)
+	var settings []byte
+	s.do(func() (err error) { settings, err = os.ReadFile(path); return err })
+	s.do(func() error { return config.WritePrivate(path, append([]byte(setting+"\n"), settings...)) })
+	s.terminate(node)
+	s.settle()
+	s.wait(3, 4) // The cluster can look settled before the new process has read its bundle.
+	s.do(func() error { return config.WritePrivate(path, settings) })
 }
 
 // slowRestart keeps a worker away for longer than any grant, while an actor of its is asked for. That must cost nothing.
@@ -73,15 +97,10 @@ func plannedRestart(s *scene) { s.terminate(s.nodes(s.lane)[0]) }
 // hastyStop gives a gateway or an egress node less time to stop than connections last. Those that are left must not end as if complete.
 func hastyStop(s *scene) {
 	node := s.nodes(s.lane)[0]
-	path := config.BundlePath(s.c.dir, node)
-	var settings []byte
-	s.do(func() (err error) { settings, err = os.ReadFile(path); return err })
-	for _, step := range []struct{ kind, next string }{{history.Terminate, "stop-timeout: 200ms\n"}, {"stop-timeout", ""}} {
-		s.do(func() error { return config.WritePrivate(path, append([]byte(step.next), settings...)) })
-		s.terminateAs(step.kind, node)
-		s.settle()
-		s.wait(3, 4)
-	}
+	s.configure(node, "stop-timeout: 200ms")
+	s.terminateAs("stop-timeout", node)
+	s.settle()
+	s.wait(3, 4)
 }
 
 // restartInLoad asks a worker to restart while it may still be loading the large actor's memory.

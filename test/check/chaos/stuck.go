@@ -83,7 +83,7 @@ func disksGoAndReturn(s *scene) {
 	swap := func(step func(disk, name string) error) {
 		s.fail("kill", nodes...)
 		for _, node := range nodes {
-			for _, name := range []string{"meta", "data"} {
+			for _, name := range []string{"meta", "data", "mark"} {
 				s.do(func() error { return step(s.c.disk(node), name) })
 			}
 		}

@@ -47,6 +47,17 @@ const (
 	Restarts ErrandKind = "restarts"
 	// RepeatedRestart repeats a restart that has been answered.
 	RepeatedRestart ErrandKind = "repeated-restart"
+	// RestartsFollowed and RollsBackFollowed do that to an actor whose follower has a later cut than the store, and then its worker fails.
+	RestartsFollowed  ErrandKind = "restarts-followed"
+	RollsBackFollowed ErrandKind = "rolls-back-followed"
+	// LostCallers abandons two commands before a failover.
+	LostCallers ErrandKind = "lost-callers"
+	// Outgrows holds more memory than its worker has.
+	Outgrows ErrandKind = "outgrows"
+	// RefusesRecovery asks to write off store nodes that are away, RefusesBundle calls with a revoked bundle, and OutlivesZone times a zone's failover. They have no actor.
+	RefusesRecovery ErrandKind = "refuses-recovery"
+	RefusesBundle   ErrandKind = "refuses-bundle"
+	OutlivesZone    ErrandKind = "outlives-zone"
 	// Resizes changes the limit on memory, and moves the actor.
 	Resizes ErrandKind = "resizes"
 	// Exports exports an actor, removes it and imports it.

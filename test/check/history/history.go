@@ -38,6 +38,8 @@ type History struct {
 	Probes   []Probe
 	Errands  []Errand
 	Faults   []Fault
+	// Stories counts those that were played, by name.
+	Stories map[string]int `json:",omitempty"`
 	// ImageRemovals are the calls that succeeded in removing an image which an actor had.
 	ImageRemovals []Span
 	// Mended are the times at which the whole cluster was seen to work.
@@ -190,6 +192,9 @@ type Handover struct {
 	// Ended are the connections that a drain said it had to end.
 	Ended []string `json:",omitempty"`
 }
+
+// Rebalancing is the verb for a time in which the cluster may move any of a node's actors, and need not move all.
+const Rebalancing = "rebalancing"
 
 // An Outcome is how a call on the store ended.
 type Outcome string

@@ -27,7 +27,7 @@ func (t *trial) forgetful(span history.Span) bool {
 // repeatsDoNothing requires a repeated call to get its first answer. It explains no end of an instance, unless its id was lost
 // and it got another.
 func (s *subject) repeatsDoNothing() {
-	s.calls = slices.Clone(s.h.Handovers)
+	s.calls = slices.DeleteFunc(slices.Clone(s.h.Handovers), s.passedOver)
 	for _, r := range s.Repeats {
 		switch {
 		case !s.forgetful(history.Span{Start: r.First.Start, End: r.End}):

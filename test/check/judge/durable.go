@@ -62,13 +62,17 @@ func (s *subject) rested(ack history.Ack) bool {
 	before, _ := lastBefore(s.Replies, ack.Start)
 	asleep := history.Span{Start: before.Start, End: ack.End}
 	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
-	seen := slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	// A suspension from before the last answer was over by the call.
+	rests := func(h history.Head) bool {
+		return h.Suspended && h.Generation == ack.Generation && h.Epoch >= before.Epoch
+	}
+	seen := slices.ContainsFunc(s.Heads, rests)
 	prior, _ := lastBefore(s.Heads, ack.Start)
 	claimed := slices.ContainsFunc(s.Heads, func(h history.Head) bool {
 		return h.Start >= ack.End && h.Epoch > max(before.Epoch, ack.Epoch) && h.Generation == ack.Generation
 	})
-	throughout := prior.Suspended && prior.Generation == ack.Generation && slices.ContainsFunc(s.Heads, func(h history.Head) bool {
-		return h.Start >= ack.Start && h.Suspended && h.Epoch == prior.Epoch && h.Generation == ack.Generation
+	throughout := rests(prior) && slices.ContainsFunc(s.Heads, func(h history.Head) bool {
+		return h.Start >= ack.Start && rests(h) && h.Epoch == prior.Epoch
 	})
 	last := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch })
 	calls := s.handovers("", asleep)

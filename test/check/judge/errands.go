@@ -14,8 +14,12 @@ var atStake = map[history.ErrandKind]Promise{
 	history.RepeatedNap: Once, history.RevokedStreams: Private, history.Quotas: Private, history.Crowds: Isolated, history.Bystander: Isolated,
 	history.ForgedHeaders: Private, history.TemplatesPast: Private, history.LineOfForks: Branches,
 	history.Restarts: Lossless, history.RepeatedRestart: Once, history.Resizes: Durable, history.Exports: Branches,
-	history.Audited: Once, history.RereadsFeed: Durable,
+	history.Audited: Once, history.RereadsFeed: Durable, history.RestartsFollowed: Lossless, history.RollsBackFollowed: Branches,
+	history.LostCallers: Output, history.Outgrows: Unharmed, history.RefusesRecovery: Durable, history.RefusesBundle: Private, history.OutlivesZone: Back,
 }
+
+// IsErrand reports whether name is that of a kind of errand.
+func IsErrand(name string) bool { return atStake[history.ErrandKind(name)] != 0 }
 
 // remembered lists the errands that rest on what only the controllers' disks hold.
 var remembered = []history.ErrandKind{history.RepeatedUpdate, history.RepeatedNap, history.RepeatedRestart, history.Audited}
@@ -30,13 +34,27 @@ func (t *trial) errandsGoRight() {
 		if atStake[e.Kind] == Isolated {
 			s.trial = &lonely
 		}
-		forgotten := slices.Contains(remembered, e.Kind) && t.forgetful(e.Span)
-		if s.require(e.Wrong == "" || forgotten, atStake[e.Kind], e.End, "%s", e.Wrong) && e.Err != "" {
-			s.require(s.mayFail(e.Span), atStake[e.Kind], e.End, "with no fault near, %s", e.Err)
-		}
-		if e.Late != "" && t.limits.Stop != 0 {
-			s.require(s.mayFail(e.Span), atStake[e.Kind], e.End, "with no fault near, %s", e.Late)
-		}
+		t.under(string(e.Kind), func() { s.errandGoesRight(e) })
+	}
+}
+
+// errandGoesRight counts an errand as a case only if all its steps succeeded, as it may have looked at nothing otherwise.
+func (s *subject) errandGoesRight(e history.Errand) {
+	p := atStake[e.Kind]
+	switch {
+	case e.Wrong != "" && (!slices.Contains(remembered, e.Kind) || !s.forgetful(e.Span)):
+		s.require(false, p, e.End, "%s", e.Wrong)
+	case e.Err == "":
+		s.Checked[p]++
+	case !s.mayFail(e.Span):
+		s.require(false, p, e.End, "with no fault near, %s", e.Err)
+	}
+	switch {
+	case e.Late == "":
+	case p == Back && s.limits.Recovery != 0:
+		s.require(false, p, e.End, "%s", e.Late)
+	case s.limits.Stop != 0 && !s.mayFail(e.Span):
+		s.require(false, p, e.End, "with no fault near, %s", e.Late)
 	}
 }
 

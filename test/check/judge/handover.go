@@ -44,6 +44,17 @@ func (s *subject) leftAlone(call history.Handover, old, next life) bool {
 	return old.last.Start > call.End || !struckBy(call.End) && struckBy(next.first.End) && next.Epoch == old.Epoch+1 && next.Node != old.Node
 }
 
+// passedOver reports whether call is a rebalancing in which the actor did not leave that worker. It then excuses nothing.
+func (s *subject) passedOver(call history.Handover) bool {
+	for i := 1; i < len(s.lives); i++ {
+		old, next := s.lives[i-1], s.lives[i]
+		if old.Node == call.Node && next.Node != call.Node && call.Overlaps(history.Span{Start: old.last.Start, End: next.first.End}) {
+			return false
+		}
+	}
+	return call.Verb == history.Rebalancing
+}
+
 // successLosesNothing requires that a move, suspension or drain which succeeds has kept all that the instance it found had answered,
 // whatever failed meanwhile. A drain that reports losses must name every one.
 func (s *subject) successLosesNothing() {
@@ -58,7 +69,7 @@ func (s *subject) successLosesNothing() {
 				found = old.first.End < call.End
 			}
 			unnamed := call.Verb == "drain" && call.Aborted && !strings.Contains(call.Err, s.name+" ")
-			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, call.Start) && !s.leftAlone(call, old, next) {
+			if call.Verb != rollback && call.Verb != history.Rebalancing && found && (call.Err == "" || unnamed) && s.heldAt(old, call.Start) && !s.leftAlone(call, old, next) {
 				s.require(!s.forgets(next, old), Lossless, call.End, "a %s from %s reported no loss, but epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 					call.Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
 			}

@@ -6,8 +6,12 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path"
+	"reflect"
+	"runtime"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/stet-run/stet/test/check/history"
@@ -75,6 +79,8 @@ type Violation struct {
 	Promise Promise
 	At      time.Duration
 	Text    string
+	// Rule is its key in [Verdict.Cases].
+	Rule string
 }
 
 // A Verdict is the judgment of a history.
@@ -82,6 +88,8 @@ type Verdict struct {
 	Violations []Violation
 	// Checked counts the cases that each promise was held against. With none, it was not tested.
 	Checked map[Promise]int
+	// Cases counts them by the name of the rule, or by the kind of errand.
+	Cases map[string]int
 	// Failovers counts the instances that a fault ended, and Handovers those that a call did.
 	Failovers, Handovers int
 	// Pauses are what actors saw, OwnPauses what workers reported, Stops the longest of each actor
@@ -135,36 +143,67 @@ type life struct {
 func Judge(h *history.History, limits Limits) *Verdict {
 	skewed := slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.Clock })
 	h = withoutHarmless(h)
-	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}}, h: h, limits: limits, storms: stormsOf(h), skewed: skewed}
+	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}, Cases: map[string]int{}}, h: h, limits: limits, storms: stormsOf(h), skewed: skewed}
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
-		for _, rule := range []func(){
+		t.apply(
 			s.repeatsDoNothing, s.rollbacksAreExact, // These two fill in what the others use.
 			s.forksAreExact, s.repliesStand, s.claimsHold, s.requestsWake, s.requestsArriveOnce, s.outputIsWhole,
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
 			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow, s.blanksHaveCauses, s.lossesAreDated,
-		} {
-			rule()
-		}
-	}
-	for _, text := range h.Stuck {
-		t.fail(Back, h.Ended, "stuck: %s", text)
-	}
-	for _, call := range h.ImageRemovals {
-		t.fail(Restorable, call.End, "an image was removed while an actor had it")
+		)
 	}
 	for _, list := range [][]time.Duration{t.Pauses, t.OwnPauses, t.Stops, t.Recoveries} {
 		slices.Sort(list)
 	}
-	t.pausesAreShort()
+	t.apply(t.nothingIsStuck, t.imagesStay, t.pausesAreShort, t.tenantsStayApart, t.storeIsLinearizable, t.listingsAreWhole)
 	t.errandsGoRight()
-	t.tenantsStayApart()
-	t.storeIsLinearizable()
-	t.listingsAreWhole()
 	slices.SortStableFunc(t.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return t.Verdict
+}
+
+// apply runs rules, which are methods, each under its own name.
+func (t *trial) apply(rules ...func()) {
+	for _, rule := range rules {
+		method := runtime.FuncForPC(reflect.ValueOf(rule).Pointer()).Name()
+		t.under(strings.TrimSuffix(path.Ext(method)[1:], "-fm"), rule)
+	}
+}
+
+// under books the cases and violations of a rule to a name.
+func (t *trial) under(name string, rule func()) {
+	total := func() (n int) {
+		for _, cases := range t.Checked {
+			n += cases
+		}
+		return n
+	}
+	cases, violations := total(), len(t.Violations)
+	rule()
+	t.Cases[name] += total() - cases
+	for i := violations; i < len(t.Violations); i++ {
+		t.Violations[i].Rule = name
+	}
+}
+
+func (t *trial) nothingIsStuck() {
+	t.Checked[Back] += len(t.h.Mended)
+	for _, text := range t.h.Stuck {
+		t.fail(Back, t.h.Ended, "stuck: %s", text)
+	}
+}
+
+func (t *trial) imagesStay() {
+	for _, a := range t.h.Actors {
+		if a.Kind == history.Imaged {
+			t.Checked[Restorable]++
+		}
+	}
+	for _, call := range t.h.ImageRemovals {
+		t.fail(Restorable, call.End, "an image was removed while an actor had it")
+	}
 }
 
 func livesOf(a *history.Actor) []life {
@@ -181,7 +220,7 @@ func livesOf(a *history.Actor) []life {
 }
 
 func (t *trial) fail(p Promise, at time.Duration, format string, args ...any) {
-	t.Violations = append(t.Violations, Violation{p, at, fmt.Sprintf(format, args...)})
+	t.Violations = append(t.Violations, Violation{Promise: p, At: at, Text: fmt.Sprintf(format, args...)})
 }
 
 // require counts one case of a promise, and notes a violation unless it holds.

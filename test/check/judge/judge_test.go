@@ -42,6 +42,7 @@ func TestVerdicts(t *testing.T) {
 		{"nor had the suspension reached the head", OneCommitter, func(s *script) { s.restThroughout(func() { last(s.a.Heads).Suspended = false }) }},
 		{"nor had anyone asked for it", OneCommitter, func(s *script) { s.restThroughout(func() { s.Handovers = nil }) }},
 		{"the same though the head has gone on", OneCommitter, func(s *script) { s.restThroughout(func() { s.generation++ }) }},
+		{"the same after it has woken and answered", OneCommitter, (*script).wakeUnsaved},
 		{"the same while a rollback has it stopped", kept, func(s *script) { s.restInRollback(func() {}) }},
 		{"the same while it still answers", OneCommitter, func(s *script) { s.restInRollback(func() { s.work(ms) }) }},
 		{"the same after the rollback", OneCommitter, func(s *script) {
@@ -333,6 +334,15 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"it is then drained through others", kept, func(s *script) { s.detour(2*starvation, s.checkpoint) }},
 		{"that loses work", Unharmed, func(s *script) { s.detour(2*starvation, func() {}) }},
+		{"a rebalancing leaves it, and its worker dies later", kept, func(s *script) { s.hand(history.Rebalancing); s.failover() }},
+		{"a rebalancing moves it", kept, func(s *script) { s.checkpoint(); s.hand(history.Rebalancing); s.restore("w2") }},
+		{"it is replaced on its own worker in one", Unharmed, func(s *script) { s.checkpoint(); s.hand(history.Rebalancing); s.restore("w1") }},
+		{"a rebalancing leaves a sleeper, whose request is lost", Sleeps, func(s *script) {
+			s.a.Kind = history.Sleeper
+			s.hand(history.Rebalancing)
+			s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms)})
+		}},
+		{"a rebalancing loses work", Lossless, func(s *script) { s.work(ms); s.hand(history.Rebalancing); s.restore("w2") }},
 		{"a move follows at once", kept, func(s *script) { s.moveTwice(2 * starvation) }},
 		{"the same too soon", Once, func(s *script) { s.moveTwice(starvation / 2) }},
 		{"that is too soon", Unharmed, func(s *script) { s.detour(starvation/2, s.checkpoint) }},

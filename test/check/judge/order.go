@@ -92,8 +92,8 @@ func (s *subject) oneCommitter() {
 func (s *subject) oneInstance() {
 	last := map[uint64]history.Reply{}
 	for _, r := range s.Replies {
-		if old, ok := last[r.Epoch]; ok && (r.Nonce != old.Nonce || r.Writes <= old.Writes) {
-			s.require(false, OneCommitter, r.End, "epoch %d ran twice: write %d followed write %d", r.Epoch, r.Writes, old.Writes)
+		if old, ok := last[r.Epoch]; ok {
+			s.require(r.Nonce == old.Nonce && r.Writes > old.Writes, OneCommitter, r.End, "epoch %d ran twice: write %d followed write %d", r.Epoch, r.Writes, old.Writes)
 		}
 		last[r.Epoch] = r
 	}

@@ -84,7 +84,7 @@ func (s *script) detour(d time.Duration, before func()) {
 }
 
 func (s *script) hand(verb string) {
-	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: verb, Node: map[string]string{"drain": "w1"}[verb]})
+	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: verb, Node: map[string]string{"drain": "w1", history.Rebalancing: "w1"}[verb]})
 }
 
 func (s *script) amend(change func(*history.Instance)) {
@@ -227,6 +227,16 @@ func (s *script) restUnheard(shown bool) {
 	s.saved.Parent = 1
 	s.hand("move")
 	s.restore("w2")
+}
+
+// wakeUnsaved has a sleeper that has woken and answered acknowledge the generation of its sleep. Its successor never answers.
+func (s *script) wakeUnsaved() {
+	s.a.Kind = history.Sleeper
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(history.IdleAfter), Epoch: 1, Generation: 1, Suspended: true})
+	s.restore("w1")
+	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1, Epoch: 2})
+	s.fail("kill", "w1", ms)
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 3, Generation: 1, Node: "w2"})
 }
 
 // restThroughout suspends the actor, calls meanwhile, and has a checkpoint return the generation of the suspension.

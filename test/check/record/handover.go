@@ -2,6 +2,9 @@ package record
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +71,14 @@ func (r *Recorder) ForceDrain(ctx context.Context, node string, timeout time.Dur
 func (r *Recorder) drain(ctx context.Context, h *history.Handover, timeout time.Duration) error {
 	req := &v1.DrainRequest{Nodes: []string{h.Node}, Timeout: durationpb.New(timeout), Force: h.Force}
 	return r.handover(ctx, h, func(ctx context.Context) error {
-		return r.api.DrainWith(ctx, req, func(p *v1.DrainResponse) { h.Ended = p.Ended })
+		var lost []string
+		err := r.api.DrainWith(ctx, req, func(p *v1.DrainResponse) { h.Ended, lost = p.Ended, slices.Sorted(maps.Values(p.Lost)) })
+		for _, loss := range lost {
+			if err != nil && !strings.Contains(err.Error(), loss) { // The error has only the first few.
+				err = fmt.Errorf("%w; %s", err, loss)
+			}
+		}
+		return err
 	})
 }
 

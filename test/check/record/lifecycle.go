@@ -25,16 +25,12 @@ func (e *errand) started(n int) {
 func (e *errand) restarts() {
 	e.started(1)
 	e.shell(e.name, fmt.Sprintf(bequeaths, 1)+"; setsid tail -f /dev/null >/dev/null 2>&1 &")
-	if !e.try("write", func(ctx context.Context) error {
-		return errOf(e.r.api.RunCommand(ctx, &v1.StartCommandRequest{Name: e.name, Args: []string{"sh", "-c", "seq 9000 >unsaved"}}, nil))
-	}) || !e.try("restart", func(ctx context.Context) error { return errOf(e.r.api.Restart(ctx, e.name)) }) {
+	if !e.writeUnsaved("seq 9000 >unsaved") || !e.try("restart", func(ctx context.Context) error { return errOf(e.r.api.Restart(ctx, e.name)) }) {
 		return
 	}
 	e.started(2)
 	e.shell(e.name, fmt.Sprintf(inherits, 1)+"; ! grep -qsx tail /proc/[0-9]*/comm")
-	var a *v1.Actor
-	e.must("inspect", func(ctx context.Context) (err error) { a, err = e.r.api.Inspect(ctx, e.name); return err })
-	if a.GetLastLoss() == nil && !a.GetGenerationUnknown() {
+	if a := e.inspect(); a.GetLastLoss() == nil && !a.GetGenerationUnknown() {
 		e.shell(e.name, "seq 9000 | cmp - unsaved >&2")
 	}
 	e.fsck(e.name)

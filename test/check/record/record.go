@@ -88,7 +88,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	r := &Recorder{
 		admin: target.API, api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
 		prefix: "check-" + strings.ToLower(rand.Text()[:5]), pace: time.Duration(max(1, load.Actors/16)),
-		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}},
+		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}, Stories: map[string]int{}},
 	}
 	if r.tasks = tasks; !load.Mixed {
 		r.tasks = slices.Concat(tasks, newTasks)
@@ -190,6 +190,9 @@ func (r *Recorder) Fault(f history.Fault) (end func()) {
 	start := r.Now()
 	return func() { r.note(start, func(s history.Span) { f.Span = s; r.h.Faults = append(r.h.Faults, f) }) }
 }
+
+// Story notes that one begins.
+func (r *Recorder) Story(name string) { r.note(0, func(history.Span) { r.h.Stories[name]++ }) }
 
 // Faults counts the faults that have ended.
 func (r *Recorder) Faults() int {

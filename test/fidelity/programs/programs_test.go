@@ -20,9 +20,11 @@ var (
 	rounds   = flag.Int("rounds", 2, "host deaths")
 	interval = flag.Duration("interval", 500*time.Millisecond, "time between routine checkpoints")
 	pressure = flag.Int("pressure", 512, "MiB of memory, all of which is taken before every second death, as is the disk; 0 for no pressure")
-	moves    = flag.Bool("moves", false, "also move each program away and back in every round")
-	under    = flag.String("under", "", "a command, such as bwrap with its options, that runs each program in a sandbox")
-	dwell    = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
+	// Moves also test the restores of a live migration; what more that finds was not measured. They are off to keep a round short.
+	// Turn them on after a change to moves, and for the manual's figures of nested sandboxes. See journal/nested-sandboxes.md.
+	moves = flag.Bool("moves", false, "also move each program away and back in every round")
+	under = flag.String("under", "", "a command, such as bwrap with its options, that runs each program in a sandbox")
+	dwell = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
 )
 
 // The programs run side by side on one of two workers, so that a round costs one death.

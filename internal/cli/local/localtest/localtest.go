@@ -86,6 +86,13 @@ func (c *Cluster) With(binary string) *Cluster {
 	return &other
 }
 
+// In returns the same cluster for a subtest, which its failures then end in place of the parent.
+func (c *Cluster) In(t testing.TB) *Cluster {
+	other := *c
+	other.t = t
+	return &other
+}
+
 // Tenant returns the same cluster as the holder of a new token sees it.
 func (c *Cluster) Tenant(name string) *Cluster {
 	c.t.Helper()
@@ -157,6 +164,9 @@ type Actor struct {
 	LastError                 string `json:"last_error"`
 	URLs                      map[int]string
 	ExitCode                  *int `json:"exit_code"`
+	LastLoss                  struct {
+		CutTime time.Time `json:"cut_time"`
+	} `json:"last_loss"`
 }
 
 // Inspect describes an actor.

@@ -14,6 +14,7 @@ import (
 func TestALookAtATerminalLeavesNoDescriptorInTheKeeper(t *testing.T) {
 	p := openPair(func(*unix.Termios) {})
 	defer p.close()
+	check(inject(p.Slave, 'x')) // An empty terminal needs no keeper.
 	for _, looked := range []Pair{p, {p.Master, -1}} {
 		r, latch, err := os.Pipe()
 		check(err)
@@ -23,5 +24,16 @@ func TestALookAtATerminalLeavesNoDescriptorInTheKeeper(t *testing.T) {
 		if _, err := r.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Errorf("with the slave %d, the keeper still has the latch: %v", looked.Slave, err)
 		}
+	}
+}
+
+func TestAnEmptyTerminalNeedsNoShield(t *testing.T) {
+	if _, err := offsets(); err != nil {
+		t.Skip(err)
+	}
+	p := openPair(func(*unix.Termios) {})
+	defer p.close()
+	if _, err := p.Peek(func(func(int) error) error { return errors.New("it has asked for one") }); err != nil {
+		t.Error(err)
 	}
 }

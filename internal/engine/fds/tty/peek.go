@@ -37,6 +37,9 @@ func (p Pair) peek(shield nscall.Shield, quietly bool) (Queues, error) {
 	if err != nil {
 		return Queues{}, err
 	}
+	if p.Slave >= 0 && !unread && input != nil && input.head == input.tail && len(input.behind) == 0 && waiting(p.Master) == 0 && !p.blocked() {
+		return Queues{}, nil // Not even a line is being typed. A shield would need more threads stopped.
+	}
 	if quietly && input != nil && (input.stop == Flowing || len(input.behind) == 0 && input.head-input.tail < disciplineRoom) { // A key must fit.
 		var in, out Queues
 		if input.copyInput(&in, canonical(modes)) == nil && output.copyInput(&out, false) == nil {

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 	if !reexec.Init() {
 		check(flag.Set("rapid.seed", "1"))
 		p := openPair(func(*unix.Termios) {})
+		check(inject(p.Slave, 'x')) // An empty terminal needs no keeper.
 		for _, err := p.Peek(unshielded); errors.Is(err, nscall.ErrStarting); _, err = p.Peek(unshielded) {
 			time.Sleep(time.Millisecond)
 		}

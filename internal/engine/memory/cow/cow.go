@@ -45,17 +45,24 @@ type Branch struct {
 	Parent, Child int            // Their nodes.
 	// Pages are those that the parent loads first, by the space that they are saved in.
 	Pages map[int]page.Ranges
+	// Fresh says that the child is to inherit nothing.
+	Fresh bool
 }
 
 // NewPlan compares the spaces, and leaves lineage arranged in the order that the plan is for.
-func NewPlan(ctx context.Context, spaces []Space, lineage Lineage) (*Plan, error) {
+// Fresh processes get copies of what they would inherit, unless the plan would then waste more than room.
+func NewPlan(ctx context.Context, spaces []Space, lineage Lineage, room int64) (*Plan, error) {
 	patterns, err := compare(ctx, spaces)
 	if err != nil {
 		return nil, fmt.Errorf("compare the memory of forks: %w", err)
 	}
-	tree, err := arrange(spaces, lineage, patterns)
-	if err == nil {
-		tree.assign(patterns)
+	most := uint64(max(room, WorthArranging))
+	tree, err := arrange(spaces, lineage, patterns, most)
+	if err != nil {
+		return nil, err
 	}
-	return tree, err
+	if tree.assign(patterns, lineage.Fresh()); tree.Waste > most {
+		tree.assign(patterns, nil)
+	}
+	return tree, nil
 }

@@ -17,11 +17,11 @@ import (
 
 // newTree returns a plan that has the forks, and no pages yet.
 func newTree(spaces []Space, forks []Fork) *Plan {
-	tree := &Plan{Nodes: 1, Inherits: make([]page.Ranges, len(spaces))}
+	tree := &Plan{Nodes: 1}
 	nodeOf := map[pidns.ActorPID]int{} // Init has node 0.
 	for _, f := range forks {
 		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
-			tree.Forks = append(tree.Forks, Branch{f.Parent, f.Child, nodeOf[f.Parent], tree.Nodes, map[int]page.Ranges{}})
+			tree.Forks = append(tree.Forks, Branch{Pid: f.Parent, childPid: f.Child, Parent: nodeOf[f.Parent], Child: tree.Nodes})
 			nodeOf[f.Child] = tree.Nodes
 			tree.Nodes++
 		}
@@ -86,6 +86,9 @@ func (tree *Plan) wants(holdings []holding) (wants, both []versionSet) {
 		wants[tree.Leaves[h.space]][h.version/64] = 1 << (h.version % 64)
 	}
 	for i, f := range slices.Backward(tree.Forks) {
+		if f.Fresh {
+			continue
+		}
 		for n, word := range wants[f.Child] {
 			both[i][n] = wants[f.Parent][n] & word
 			wants[f.Parent][n] |= word
@@ -110,7 +113,9 @@ func (tree *Plan) route(holdings []holding) (r route) {
 		if version := both[i].first(); version >= 0 && (has[f.Parent] < 0 || !both[i].has(has[f.Parent])) {
 			has[f.Parent], r.loads = version, append(r.loads, load{i, source[version]})
 		}
-		has[f.Child] = has[f.Parent]
+		if !f.Fresh {
+			has[f.Child] = has[f.Parent]
+		}
 	}
 	for _, h := range holdings {
 		if has[tree.Leaves[h.space]] == h.version {
@@ -204,8 +209,13 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 	return holdings
 }
 
-// assign routes the pages of each pattern, and counts what that wastes and spares.
-func (tree *Plan) assign(patterns []*pattern) {
+// assign routes the pages of each pattern anew, past the fresh processes, and counts what that wastes and spares.
+func (tree *Plan) assign(patterns []*pattern, fresh map[pidns.ActorPID]bool) {
+	tree.Waste, tree.Spared, tree.Inherits = 0, 0, make([]page.Ranges, len(tree.Leaves))
+	for i := range tree.Forks {
+		f := &tree.Forks[i]
+		f.Pages, f.Fresh = map[int]page.Ranges{}, fresh[f.childPid]
+	}
 	for _, p := range patterns {
 		r := tree.route(p.holdings)
 		tree.Waste += tree.waste(p)

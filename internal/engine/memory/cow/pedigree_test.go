@@ -1,10 +1,12 @@
 package cow
 
 import (
+	"context"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 )
 
@@ -48,4 +50,57 @@ func TestARouteNeedsNoMorePagesThanTheFamilyHad(t *testing.T) {
 			}
 		}
 	})
+}
+
+// siblings is a lineage with one order, in which init forks pid 2 and then pid 3, which is fresh and forks pid 4.
+type siblings struct{}
+
+func (siblings) Arrange(Order) ([]Fork, error) {
+	return []Fork{{Parent: 1, Child: 2}, {Parent: 1, Child: 3}, {Parent: 3, Child: 4}}, nil
+}
+func (siblings) Births() []pidns.ActorPID       { return []pidns.ActorPID{2, 3, 4} }
+func (siblings) Fresh() map[pidns.ActorPID]bool { return map[pidns.ActorPID]bool{3: true} }
+
+func TestAFreshFamilyGetsOneCopyIfThereIsRoom(t *testing.T) {
+	const size = 1 << 20
+	var spaces []Space
+	for _, pid := range (siblings{}).Births() {
+		spaces = append(spaces, Space{pid, page.Ranges{{End: size}}, func(_ context.Context, _ page.Ranges, put func([]byte, uint64) error) error {
+			return put(make([]byte, size), 0)
+		}})
+	}
+	for room, copied := range map[int64]uint64{size: size, size - 1: 0} {
+		plan, err := NewPlan(t.Context(), spaces, siblings{}, room)
+		if err != nil || plan.Waste != copied || plan.Spared != 2*size-copied || plan.Forks[1].Fresh != (copied > 0) {
+			t.Errorf("with room for %d: %+v, %v", room, plan, err)
+		}
+	}
+}
+
+// orphaned is like siblings, but pid 4 is an orphan, which init forks unless it has a foster.
+type orphaned struct{ siblings }
+
+func (orphaned) Arrange(o Order) ([]Fork, error) {
+	if o.Fosters[4] == 3 {
+		return []Fork{{Parent: 1, Child: 2}, {Parent: 1, Child: 3}, {Parent: 3, Child: 5}, {Parent: 3, Child: 4}}, nil
+	}
+	return []Fork{{Parent: 1, Child: 2}, {Parent: 1, Child: 4}, {Parent: 1, Child: 3}, {Parent: 3, Child: 5}}, nil
+}
+
+// The orphan has the fresh family's pages, but for one that is like pid 2's.
+func TestOnePageIsCopiedSoonerThanAllOfAFreshFamilys(t *testing.T) {
+	const size = 1 << 20
+	var spaces []Space
+	for pid := pidns.ActorPID(2); pid <= 5; pid++ {
+		data := make([]byte, size)
+		if data[0] = byte(pid % 2); pid == 2 {
+			data = data[:page.Size]
+		}
+		spaces = append(spaces, Space{pid, page.Ranges{{End: uint64(len(data))}}, func(_ context.Context, _ page.Ranges, put func([]byte, uint64) error) error {
+			return put(data, 0)
+		}})
+	}
+	if plan, err := NewPlan(t.Context(), spaces, orphaned{}, size); err != nil || plan.Waste != page.Size {
+		t.Errorf("%+v, %v", plan, err)
+	}
 }

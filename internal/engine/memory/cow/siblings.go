@@ -58,7 +58,7 @@ type arranger struct {
 }
 
 // arrange chooses the order of forks, and returns their tree.
-func arrange(spaces []Space, lineage Lineage, patterns []*pattern) (*Plan, error) {
+func arrange(spaces []Space, lineage Lineage, patterns []*pattern, room uint64) (*Plan, error) {
 	a := &arranger{spaces: spaces, lineage: lineage}
 	a.patterns = slices.DeleteFunc(slices.Clone(patterns), func(p *pattern) bool { return p.versions() < 2 })
 	slices.SortStableFunc(a.patterns, func(p, q *pattern) int { return cmp.Compare(q.size, p.size) })
@@ -70,7 +70,7 @@ func arrange(spaces []Space, lineage Lineage, patterns []*pattern) (*Plan, error
 	if a.best.waste >= WorthArranging {
 		a.search()
 	}
-	a.keepFresh(patterns)
+	a.keepFresh(patterns, room)
 	_, err = lineage.Arrange(a.best.order)
 	return a.best.tree, err
 }
@@ -98,7 +98,8 @@ func (a *arranger) search() {
 }
 
 // keepFresh forks the orphans that share pages with a fresh process's family from that, if fewer then inherit and no more is wasted.
-func (a *arranger) keepFresh(patterns []*pattern) {
+// It may waste up to room, if the copies for the fresh would otherwise take more.
+func (a *arranger) keepFresh(patterns []*pattern, room uint64) {
 	fresh := a.lineage.Fresh()
 	fosters, heirs := a.strays(a.best.tree, fresh, patterns)
 	if heirs == 0 {
@@ -108,9 +109,16 @@ func (a *arranger) keepFresh(patterns []*pattern) {
 	order.Fosters = map[pidns.ActorPID]pidns.ActorPID{}
 	maps.Copy(order.Fosters, a.best.order.Fosters)
 	maps.Copy(order.Fosters, fosters)
+	copiesLess := func(tree *Plan) bool {
+		if a.best.tree.assign(patterns, fresh); a.best.tree.Waste < WorthArranging {
+			return false
+		}
+		tree.assign(patterns, fresh)
+		return tree.Waste <= min(room, a.best.tree.Waste-WorthArranging)
+	}
 	for _, order.Refork = range []bool{false, true} {
-		if it, err := a.judge(order); err == nil && it.waste <= a.best.waste {
-			if _, left := a.strays(it.tree, fresh, patterns); left < heirs {
+		if it, err := a.judge(order); err == nil {
+			if _, left := a.strays(it.tree, fresh, patterns); left < heirs && it.waste <= a.best.waste || copiesLess(it.tree) {
 				a.best, heirs = it, left
 			}
 		}

@@ -1,0 +1,41 @@
+package e2b
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/control/e2b/address"
+)
+
+// oneToken is a leader that takes every token for the same.
+type oneToken struct {
+	stetv1connect.ControlServiceClient
+}
+
+func (oneToken) Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
+	return connect.NewResponse(&v1.AuthenticateResponse{Tenant: "acme", TokenId: "1"}), nil
+}
+
+func TestNoBodyIsReadBeyondItsTenantsShare(t *testing.T) {
+	s := &Server{control: oneToken{}, share: func(w http.ResponseWriter, _ *http.Request, tenant string, _ http.Handler) {
+		http.Error(w, tenant, http.StatusTooManyRequests)
+	}}
+	id := newName(address.SandboxPrefix) + "-" + strings.Repeat("0", 20)
+	for _, path := range []string{"/v2/sandboxes", "/files", "/process.Process/SendInput", "/process.Process/StreamInput"} {
+		body, w := strings.NewReader("{"), httptest.NewRecorder()
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, body)
+		r.Header.Set("X-Api-Key", "key")
+		r.Header.Set("X-Access-Token", tenant{s, "1"}.accessToken(id))
+		r.Header.Set(address.SandboxHeader, id)
+		if s.routes().ServeHTTP(w, r); w.Body.String() != "acme\n" || body.Len() == 0 {
+			t.Fatalf("%s: got %d %q, with %d bytes unread", path, w.Code, w.Body, body.Len())
+		}
+	}
+}

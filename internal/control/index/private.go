@@ -1,0 +1,119 @@
+package index
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
+)
+
+// This file encrypts the parts of values that may hold secrets. The rest stays JSON: a controller of version 4 that
+// could not load the index would keep etcd's lead and never answer, so that no newer one could take over.
+
+// A storedActor is a record as etcd has it. Private, if set, is its privateActor, encrypted.
+type storedActor struct {
+	placement.Record
+	Private []byte `json:"private,omitempty"`
+}
+
+type privateActor struct {
+	Args      []string      `json:"args,omitempty"`
+	URLSecret string        `json:"url_secret,omitempty"`
+	Restart   *spec.Restart `json:"restart,omitempty"`
+}
+
+// A storedRequest is an entry as etcd has it. Private, if set, is its answer, encrypted.
+type storedRequest struct {
+	ledger.Entry
+	Private []byte `json:"private,omitempty"`
+}
+
+// withheld begins the text that stands for a URL secret. The rest is random, so that a leader of version 4 opens no port to a guess.
+const withheld = "withheld:"
+
+// encrypt returns what to store for the value of a write. With no cipher, that is the value itself.
+func encrypt(cipher *keyring.Cipher, value any) any {
+	if cipher == nil {
+		return value
+	}
+	hide := func(private any) []byte {
+		plain, _ := cbor.Marshal(private) // It is of plain fields.
+		return cipher.Encrypt(nil, plain)
+	}
+	switch v := value.(type) {
+	case *placement.Record:
+		a := storedActor{*v, hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart})}
+		if a.Spec.Args, a.Spec.URLSecret = nil, withheld+rand.Text(); a.Restart != nil {
+			a.Restart = &spec.Restart{}
+		}
+		return a
+	case ledger.Entry:
+		if answer := v.Answer; answer != nil {
+			v.Answer = nil
+			return storedRequest{v, hide(answer)}
+		}
+	}
+	return value
+}
+
+func decrypt(cipher *keyring.Cipher, stored []byte, private any) error {
+	if cipher == nil {
+		return keyring.ErrNoKey
+	}
+	plain, err := cipher.Decrypt(nil, stored)
+	if err != nil {
+		return err
+	}
+	return cbor.Unmarshal(plain, private)
+}
+
+// addActor leaves out a record whose private part a leader of version 4 has dropped. It is made again from its head.
+func (x *Contents) addActor(cipher *keyring.Cipher, value []byte) error {
+	var a storedActor
+	if err := json.Unmarshal(value, &a); err != nil {
+		return err
+	}
+	if a.Private != nil {
+		var p privateActor
+		if err := decrypt(cipher, a.Private, &p); err != nil {
+			return err
+		}
+		a.Spec.Args, a.Spec.URLSecret, a.Restart = p.Args, p.URLSecret, p.Restart
+	} else if strings.HasPrefix(a.Spec.URLSecret, withheld) {
+		x.stripped = append(x.stripped, Write{key: actorKeys + a.ID})
+		return nil
+	}
+	x.loaded = append(x.loaded, &a.Record)
+	return nil
+}
+
+func decodeRequest(cipher *keyring.Cipher, value []byte) (ledger.Entry, error) {
+	var r storedRequest
+	err := json.Unmarshal(value, &r)
+	if err == nil && r.Private != nil {
+		err = decrypt(cipher, r.Private, &r.Answer)
+	}
+	return r.Entry, err
+}
+
+// plainValue returns the value of the write that has stored an actor or a request, or nil if no part of that is left to encrypt.
+func plainValue(key string, stored []byte) (any, error) {
+	if strings.HasPrefix(key, actorKeys) {
+		var a storedActor
+		if err := json.Unmarshal(stored, &a); err != nil || strings.HasPrefix(a.Spec.URLSecret, withheld) {
+			return nil, err
+		}
+		return &a.Record, nil
+	}
+	var e ledger.Entry
+	if err := json.Unmarshal(stored, &e); err != nil || e.Answer == nil {
+		return nil, err
+	}
+	return e, nil
+}
