@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -166,6 +167,15 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 // Move hands an actor to node, or to any other worker if node is empty.
 func (c *Client) Move(ctx context.Context, name, node string) (*v1.Actor, error) {
 	res, err := call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
+	return res.GetActor(), err
+}
+
+// Pause is [Client.Suspend], and stops the actor's lifetime, which counts anew once it runs again.
+func (c *Client) Pause(ctx context.Context, name string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name, Keep: true})
+	if a := res.GetActor(); a.GetState() == "suspended" && a.Expires != nil { // The leader has yet to be upgraded.
+		return c.Update(ctx, &v1.UpdateRequest{Name: name, Lifetime: &durationpb.Duration{}})
+	}
 	return res.GetActor(), err
 }
 

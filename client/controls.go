@@ -16,7 +16,12 @@ func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, 
 
 // Restart starts an actor's program afresh on its files, or another if there are args, and returns once that runs.
 func (c *Client) Restart(ctx context.Context, name string, args ...string) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Restart, &v1.RestartRequest{Name: name, Args: args})
+	return c.RestartWith(ctx, &v1.RestartRequest{Name: name, Args: args})
+}
+
+// RestartWith is [Client.Restart] with a whole request, whose id several callers may share.
+func (c *Client) RestartWith(ctx context.Context, req *v1.RestartRequest) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Restart, req)
 	return res.GetActor(), err
 }
 

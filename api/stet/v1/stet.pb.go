@@ -301,7 +301,9 @@ type Actor struct {
 	Usage *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The last time that it was rolled back unasked. Unset if it never was.
 	LastLoss *Loss `protobuf:"bytes,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// When its lifetime ends, if it has one.
+	// It is suspended only because it was idle.
+	Asleep bool `protobuf:"varint,110,opt,name=asleep,proto3" json:"asleep,omitempty"`
+	// When its lifetime ends, if it has one that no suspension has stopped.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Every tenant may fork it.
 	Shared bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
@@ -479,6 +481,13 @@ func (x *Actor) GetLastLoss() *Loss {
 		return x.LastLoss
 	}
 	return nil
+}
+
+func (x *Actor) GetAsleep() bool {
+	if x != nil {
+		return x.Asleep
+	}
+	return false
 }
 
 func (x *Actor) GetExpires() *timestamppb.Timestamp {
@@ -2272,9 +2281,11 @@ func (x *MoveResponse) GetActor() *Actor {
 }
 
 type SuspendRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Its lifetime stops with the suspension, also one that is set meanwhile, and counts anew once it runs again. Until then no use wakes it.
+	Keep          bool `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2321,6 +2332,13 @@ func (x *SuspendRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *SuspendRequest) GetKeep() bool {
+	if x != nil {
+		return x.Keep
+	}
+	return false
 }
 
 type SuspendResponse struct {
@@ -5037,7 +5055,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xfa\a\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x92\b\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -5062,7 +5080,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
 	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x12*\n" +
-	"\tlast_loss\x18( \x01(\v2\r.stet.v1.LossR\blastLoss\x124\n" +
+	"\tlast_loss\x18( \x01(\v2\r.stet.v1.LossR\blastLoss\x12\x16\n" +
+	"\x06asleep\x18n \x01(\bR\x06asleep\x124\n" +
 	"\aexpires\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
 	"\x06shared\x18\x1a \x01(\bR\x06shared\x12-\n" +
 	"\x12generation_unknown\x18< \x01(\bR\x11generationUnknown\x1a7\n" +
@@ -5212,11 +5231,12 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"4\n" +
 	"\fMoveResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"C\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"W\n" +
 	"\x0eSuspendRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"7\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04keep\x18\x03 \x01(\bR\x04keep\"7\n" +
 	"\x0fSuspendResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"B\n" +
 	"\rResumeRequest\x12\x12\n" +

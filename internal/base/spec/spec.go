@@ -58,7 +58,7 @@ type Actor struct {
 	DurableConnections bool `json:"durable_connections,omitempty"`
 	// CPUs, if not 0, bounds its processor time.
 	CPUs float64 `json:"cpus,omitempty"`
-	// Lifetime, if not 0, is how long it and each fork may live. Expires is when it is removed.
+	// Lifetime, if not 0, is how long it and each fork may live. Expires is when it is removed, or zero while [Actor.LifetimeStopped].
 	Lifetime time.Duration     `json:"lifetime,omitempty"`
 	Expires  time.Time         `json:"expires,omitzero"`
 	Labels   map[string]string `json:"labels,omitempty"`

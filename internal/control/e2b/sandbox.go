@@ -3,6 +3,7 @@ package e2b
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -57,7 +58,10 @@ func (b sandbox) id() string {
 
 func (b sandbox) label(key string) string { return b.actor.Spec.Labels[key] }
 
-func (b sandbox) paused() bool { return b.actor.State == string(placement.StateSuspended) }
+// paused is false for a sandbox that sleeps, as one from a shared actor may: any use wakes that.
+func (b sandbox) paused() bool {
+	return b.actor.State == string(placement.StateSuspended) && !b.actor.Asleep
+}
 
 func (b sandbox) state() string { return map[bool]string{false: "running", true: "paused"}[b.paused()] }
 
@@ -193,7 +197,7 @@ func (b sandbox) setTimeout(r *http.Request) (reply, error) {
 	left, err := lifetime(options.Timeout)
 	if err != nil {
 		return reply{}, err
-	} else if b.paused() { // A lifetime would remove it.
+	} else if b.paused() {
 		return reply{}, rpc.Errorf(connect.CodeNotFound, "the sandbox is paused: connect to it with a timeout")
 	}
 	return done, b.update(r.Context(), &v1.UpdateRequest{Lifetime: left})
@@ -201,7 +205,7 @@ func (b sandbox) setTimeout(r *http.Request) (reply, error) {
 
 func isFalse(option *bool) bool { return option != nil && !*option }
 
-// pause suspends the sandbox, and then ends its lifetime, so that a failure never leaves it running for ever.
+// pause suspends the sandbox and stops its lifetime, in one step that the leader finishes whatever becomes of this call.
 func (b sandbox) pause(r *http.Request) (reply, error) {
 	var options struct {
 		Memory              *bool
@@ -212,37 +216,43 @@ func (b sandbox) pause(r *http.Request) (reply, error) {
 	}
 	ctx, cancel := toTheEnd(r.Context())
 	defer cancel()
-	keep := &v1.UpdateRequest{Lifetime: &durationpb.Duration{}, Labels: map[string]string{rebootsLabel: flag(isFalse(options.Memory))}}
 	if b.paused() {
-		err := rpc.Errorf(connect.CodeAlreadyExists, "the sandbox is already paused")
-		if b.actor.Expires != nil && !b.actor.Spec.SuspendAtExpiry { // An earlier call has stopped halfway.
-			err = cmp.Or(b.update(ctx, keep), err)
+		var err error
+		if b.actor.Expires != nil && !b.actor.Spec.SuspendAtExpiry { // It was suspended through Stet's own API.
+			_, err = b.stet.Pause(ctx, b.actor.Name)
 		}
-		return reply{}, err
+		return reply{}, cmp.Or(err, rpc.Errorf(connect.CodeAlreadyExists, "the sandbox is already paused"))
 	}
-	err := b.became(b.stet.Suspend(ctx, b.actor.Name))
-	if err == nil {
-		err = b.update(ctx, keep)
+	if reboots := flag(isFalse(options.Memory)); reboots != b.label(rebootsLabel) {
+		if err := b.update(ctx, &v1.UpdateRequest{Labels: map[string]string{rebootsLabel: reboots}}); err != nil {
+			return reply{}, err
+		}
 	}
-	if err == nil && !b.paused() { // Another call has resumed it in between, and has just lost its timeout.
-		err = b.update(ctx, &v1.UpdateRequest{Lifetime: &durationpb.Duration{Seconds: defaultTimeout}})
-	}
-	return done, err
+	return done, b.became(b.stet.Pause(ctx, b.actor.Name))
 }
 
-// resume runs a paused sandbox with these settings. It has no lifetime until it runs, so no failure on the way loses it.
+// resume runs a paused sandbox with these settings. Its new lifetime is stored first, and starts once it runs, even if this call fails.
 func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size, reboot bool) error {
 	ctx, cancel := toTheEnd(ctx)
 	defer cancel()
-	first, mode := &v1.UpdateRequest{Lifetime: &durationpb.Duration{}, MemoryBytes: s.memory(), Cpus: s.cpus()}, rebootsLabel
-	if b.actor.Expires != nil && b.actor.Spec.SuspendAtExpiry {
+	if b.actor.GenerationUnknown {
+		return rpc.Errorf(connect.CodeUnavailable, "the store does not answer: try again")
+	}
+	pausedIn := b.actor.Generation
+	first, mode := &v1.UpdateRequest{MemoryBytes: s.memory(), Cpus: s.cpus()}, rebootsLabel
+	switch {
+	case b.actor.Expires != nil && b.actor.Spec.SuspendAtExpiry:
 		first.Lifetime, mode = withStartTime(left), timeoutRebootsLabel
+	case b.actor.Expires != nil || b.actor.Spec.Lifetime.AsDuration() == 0:
+		first.Lifetime = &durationpb.Duration{} // Stet's own API or an older release has suspended it, so a lifetime would start at once.
+	default:
+		first.Lifetime = left
 	}
 	err := b.update(ctx, first)
 	if err != nil {
 		return err
 	} else if reboot || b.label(mode) != "" {
-		err = b.became(b.stet.Restart(ctx, b.actor.Name))
+		err = b.reboot(ctx, pausedIn)
 	} else {
 		err = b.became(b.stet.Resume(ctx, b.actor.Name))
 	}
@@ -250,6 +260,15 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 		return err
 	}
 	return b.update(ctx, &v1.UpdateRequest{Lifetime: left, RemoveLabels: []string{rebootsLabel}})
+}
+
+// reboot restarts a sandbox once for all the calls that have found it paused in a generation: they share a request id.
+func (b *sandbox) reboot(ctx context.Context, pausedIn uint64) error {
+	_, err := b.stet.RestartWith(ctx, &v1.RestartRequest{Name: b.actor.Name, RequestId: fmt.Sprintf("reboot-%s-%d", b.actor.Id, pausedIn)})
+	if b.became(b.stet.Inspect(ctx, b.actor.Name)) == nil && err != nil && b.paused() { // The failure may be an earlier call's.
+		return b.became(b.stet.Restart(ctx, b.actor.Name))
+	}
+	return err
 }
 
 // wake fails unless the sandbox runs, or this is a use and any use resumes it.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -26,13 +27,15 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies, DurableConnections: v.Spec.DurableConnections,
 			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), SuspendAtExpiry: v.Spec.SuspendAtExpiry, Labels: v.Spec.Labels,
 		},
-		Shared: v.Spec.Shared,
+		Shared: v.Spec.Shared, Asleep: fellAsleep(v.Record),
 	}
 	if v.Spec.Outbound != nil {
 		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Rules()}
 	}
 	if !v.Spec.Expires.IsZero() {
 		a.Expires = timestamppb.New(v.Spec.Expires)
+	} else if startsLifetime(v.Record) { // It ends no sooner than this.
+		a.Expires = timestamppb.New(time.Now().Add(v.Spec.Lifetime))
 	}
 	if !v.Created.IsZero() {
 		a.Created = timestamppb.New(v.Created)

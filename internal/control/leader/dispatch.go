@@ -147,7 +147,7 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	case placement.Release:
 		_, err = d.t.config.Repo.Heads.Claim(brief, heads.Head{ID: c.ID, Token: c.HeadToken}, heads.Owner{}, c.Unrun)
 	case placement.Suspend:
-		_, err = d.t.config.Repo.Heads.Suspend(brief, c.ID)
+		_, err = d.t.config.Repo.Heads.Suspend(brief, c.ID, c.Rest)
 	case placement.Rollback:
 		if seen := (heads.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}); c.Restart != nil {
 			_, err = d.t.config.Repo.Heads.Restart(brief, seen, *c.Restart)
@@ -179,7 +179,7 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 	}
 	return &placement.Head{
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
-		Due: h.Due, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
+		Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
 		Idle: h.Idle(wallclock.Now()), Hot: h.Hot(wallclock.Now()),
 	}, err
 }

@@ -43,13 +43,29 @@ type lifetimes struct {
 	nextSuspension map[string]time.Duration
 }
 
+// expiryApplies reports whether the end of an actor's lifetime would change it.
+func expiryApplies(r placement.Record) bool {
+	if r.Spec.SuspendAtExpiry {
+		return r.Phase == placement.Running || fellAsleep(r)
+	}
+	return r.Phase != placement.Removing && r.Phase != placement.Removed && r.Rest() != spec.Kept
+}
+
+// startsLifetime reports whether an actor has left the suspension that stopped its lifetime, by whatever call.
+func startsLifetime(r placement.Record) bool {
+	return r.Spec.LifetimeStopped() && (r.Phase == placement.Running || r.Phase == placement.Exited)
+}
+
 // note takes an actor's record as it is written.
 func (l *lifetimes) note(r placement.Record) {
 	at := timers.Never
-	if !r.Spec.Expires.IsZero() && r.Phase != placement.Removing && r.Phase != placement.Removed && (!r.Spec.SuspendAtExpiry || r.Phase == placement.Running) {
+	if !r.Spec.Expires.IsZero() && expiryApplies(r) {
 		at = max(time.Since(l.start)+time.Until(r.Spec.Expires)-l.ahead, l.nextSuspension[r.ID])
 	} else if r.Phase != placement.Suspending {
 		delete(l.nextSuspension, r.ID)
+	}
+	if startsLifetime(r) && r.Updating == 0 {
+		at = 0
 	}
 	if wake := wakeTime(r); !wake.IsZero() {
 		at = min(at, time.Since(l.start)+time.Until(wake)-l.ahead)
@@ -68,7 +84,7 @@ func (l *lifetimes) noteSuspension(id string, now time.Duration) {
 	l.nextSuspension[id] = now + suspendEvery
 }
 
-// A reaper removes or suspends the actors whose lifetimes are over, and wakes those whose jobs are due.
+// A reaper removes or suspends the actors whose lifetimes are over, starts the lifetimes of those that run again, and wakes those whose jobs are due.
 type reaper struct{ t *Term }
 
 func (rp reaper) run() {
@@ -83,10 +99,28 @@ func (rp reaper) run() {
 			}
 			rp.t.lifetimes.ahead = ahead
 			for id, ok := rp.t.lifetimes.due.Pop(now); ok; id, ok = rp.t.lifetimes.due.Pop(now) {
-				go rp.expire(id)
+				if v, _ := rp.t.sched.View(now, id); startsLifetime(v.Record) && !hasRun(v) && v.Updating == 0 {
+					rp.t.lifetimes.due.Set(id, now+expireEvery)
+				} else {
+					go rp.expire(id)
+				}
 			}
 		})
 	}
+}
+
+// hasRun reports whether a resumption is over. Until then no lifetime starts, so that a slow one cannot use it up.
+func hasRun(v placement.View) bool { return v.Address != "" || v.Phase == placement.Exited }
+
+// startLifetime has a stopped lifetime count from now, unless the actor has been suspended again.
+func (rp reaper) startLifetime(ctx context.Context, id string) (heads.Head, error) {
+	return rp.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
+		a := rp.t.Heads.Spec(h)
+		if a.LifetimeStopped() && h.State != heads.Suspended {
+			a.Expires = rp.t.Expiry(a.Lifetime)
+		}
+		return a, nil
+	})
 }
 
 // expire goes by the head, in which a leader that has died since may have extended the lifetime.
@@ -99,6 +133,9 @@ func (rp reaper) expire(id string) {
 	ctx, cancel := context.WithTimeout(rp.t.ctx, storeTimeout)
 	defer cancel()
 	h, err := rp.t.Heads.Get(ctx, id)
+	if v, _ := rp.t.Actor(id); err == nil && h.Spec.LifetimeStopped() && hasRun(v) {
+		h, err = rp.startLifetime(ctx, id)
+	}
 	ahead, _, _ := rp.t.Clocks.skews()
 	expired, last := rp.t.Expired(h.Spec), rp.t.Meter(ctx, id)
 	rp.t.do(func(now time.Duration) {
@@ -114,8 +151,7 @@ func (rp reaper) expire(id string) {
 				tx.Note(id, feed.Wake, feed.Itself)
 				rp.t.sched.Resume(id)
 			}
-		case h.Spec.SuspendAtExpiry && v.Phase != placement.Running:
-			tx.Pause(id)
+		case !expiryApplies(v.Record):
 			rp.t.sched.Respec(id, h.Spec)
 		case h.Spec.SuspendAtExpiry && v.Busy:
 			rp.t.lifetimes.due.Set(id, now+expireEvery)

@@ -163,7 +163,7 @@ func (n *noter) observeLocked(v placement.View) {
 		note := feed.Note{Event: eventOf(v, state), Found: !known, Node: v.Node}
 		if note.Epoch = epoch; state == feed.Suspended && v.Phase != placement.Suspended {
 			note.Cause = "halt"
-		} else if state == feed.Suspended && asleep(v) && !v.Paused {
+		} else if state == feed.Suspended && fellAsleep(v.Record) {
 			note.Cause = "idle"
 		}
 		if known {

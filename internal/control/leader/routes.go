@@ -74,7 +74,7 @@ func (rs Routes) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRou
 			}
 		})
 		for _, v := range views {
-			res.Routes = append(res.Routes, routeOf(v))
+			res.Routes = append(res.Routes, rs.routeOf(v))
 		}
 		if err := stream.Send(res); err != nil {
 			return err
@@ -96,8 +96,8 @@ func (rs Routes) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRou
 	}
 }
 
-func routeOf(v placement.View) *v1.Route {
-	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v), Tenant: spec.Tenant(v.Spec.Name)}
+func (rs Routes) routeOf(v placement.View) *v1.Route {
+	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: rs.t.wakesOnUse(v), Tenant: spec.Tenant(v.Spec.Name)}
 	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
 		r.Rest = string(v.Phase)
 	}
@@ -137,7 +137,7 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, cmp.Or(rs.t.Sync(ctx), err) // A leader that has been replaced would not know of a new actor.
 	}
-	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v), Age: AgeOf(v)}
+	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: rs.routeOf(v), Age: AgeOf(v)}
 	if v.State != placement.StateRunning && !runsUntilSaved(v) {
 		res.Rest = string(v.State)
 		if req.Msg.Reader && err == nil {

@@ -14,12 +14,19 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// asleep reports whether an actor is suspended until somebody wants it.
-func asleep(v placement.View) bool { return v.Phase == placement.Suspended && v.Spec.IdleAfter > 0 }
+// fellAsleep reports whether an actor is suspended only because it was idle.
+func fellAsleep(r placement.Record) bool {
+	return r.Phase == placement.Suspended && r.Spec.IdleAfter > 0 && r.Rest() == spec.Asleep
+}
+
+// wakesOnUse reports whether an actor is suspended until somebody wants it. No use ends an expiry, or starts a stopped lifetime.
+func (t *Term) wakesOnUse(v placement.View) bool {
+	return v.Phase == placement.Suspended && v.Spec.IdleAfter > 0 && !t.Expired(v.Spec) && (v.Rest() != spec.Kept || v.Spec.Lifetime == 0)
+}
 
 // wakeLocked is the step of a watch that resumes an actor that is asleep, and ends once the actor has settled.
 func (t *Term) wakeLocked(v placement.View) (bool, error) {
-	if !asleep(v) {
+	if !t.wakesOnUse(v) {
 		return Settled(v)
 	}
 	if !v.Busy {
@@ -58,14 +65,6 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 		return rs.t.sched.Doze(v.ID), nil
 	})
 	return connect.NewResponse(&v1.DozeResponse{}), err
-}
-
-// ForgetWake takes the time to wake out of the head of an actor that a user has suspended. An index that is rebuilt would go by that.
-func (t *Term) ForgetWake(ctx context.Context, id string) error {
-	if v, _ := t.Actor(id); v.Spec.IdleAfter == 0 {
-		return nil
-	}
-	return t.setWake(ctx, id, time.Time{}, 0, func(v placement.View) bool { return v.Paused && !v.Spec.WakeAt.IsZero() })
 }
 
 // setWake stores when an actor must run again, if that is still needed when its turn comes. In its head, that outlives the index.

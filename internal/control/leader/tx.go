@@ -161,11 +161,10 @@ func (tx Tx) MoveOn(id, worker string, epoch uint64) *placement.Request {
 	return tx.t.sched.MoveOn(id, worker, epoch)
 }
 
-// Suspend saves and stops an actor.
-func (tx Tx) Suspend(id string) *placement.Request { return tx.t.sched.Suspend(id) }
-
-// Pause keeps timers from waking one that sleeps.
-func (tx Tx) Pause(id string) { tx.t.sched.Pause(id) }
+// Suspend saves and stops an actor, for a reason.
+func (tx Tx) Suspend(id string, why spec.Rest) *placement.Request {
+	return tx.t.sched.SuspendAs(id, why)
+}
 
 // Resume runs it again.
 func (tx Tx) Resume(id string) { tx.t.sched.Resume(id) }

@@ -45,8 +45,9 @@ type Record struct {
 	StopNoted uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
 	IfIdle bool `json:"if_idle,omitempty"`
-	// Paused says that a user has asked for its present suspension.
+	// Paused and Kept hold [Record.Rest], in a form that older leaders read.
 	Paused bool `json:"paused,omitempty"`
+	Kept   bool `json:"kept,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`
@@ -68,6 +69,19 @@ type Record struct {
 	Reached Numbers `json:"reached,omitzero"`
 }
 
+// Rest returns why the actor is, or is being, suspended.
+func (r Record) Rest() spec.Rest {
+	switch {
+	case !r.Paused:
+		return spec.Asleep
+	case r.Kept:
+		return spec.Kept
+	}
+	return spec.Paused
+}
+
+func (r *Record) setRest(why spec.Rest) { r.Paused, r.Kept = why >= spec.Paused, why == spec.Kept }
+
 // A Head is what the scheduler needs of an actor's head.
 type Head struct {
 	// Token changes with every write.
@@ -80,6 +94,7 @@ type Head struct {
 	LastOwner lease.Owner
 	// Due says that a suspended head only waits for a worker.
 	Due   bool
+	Rest  spec.Rest
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
@@ -212,6 +227,7 @@ func (s *Scheduler) adopt(a *actor, h *Head) {
 	case h.Phase == Suspended && h.Due:
 		s.setPhase(a, Running)
 	case h.Phase == Suspended:
+		a.setRest(h.Rest)
 		s.setPhase(a, Suspending) // A Start from before the index was lost may still be on its way.
 	default:
 		s.setPhase(a, h.Phase)
@@ -230,7 +246,9 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 		return
 	}
 	a.Phase, a.IfIdle = p, a.IfIdle && p == Suspending
-	a.Paused = a.Paused && (p == Suspending || p == Suspended)
+	if p != Suspending && p != Suspended {
+		a.setRest(spec.Asleep)
+	}
 	if p == Removed && s.byName[a.Spec.Name] == a {
 		s.names.Delete(a.Spec.Name)
 		delete(s.byName, a.Spec.Name)

@@ -74,6 +74,8 @@ type Command struct {
 	Tenant string
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
 	IfIdle bool
+	// Rest is the reason that a Suspend stores.
+	Rest spec.Rest
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.
 	Unrun bool
 	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a NoteStop that it is for a ForceStop.
@@ -304,9 +306,11 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		}
 		a.avoid(c.worker.node)
 	case Suspend:
-		if a.Phase == Suspending && a.at == nil {
+		if a.Spec = a.Spec.AtRest(c.Rest); a.Phase == Suspending && a.at == nil && c.Rest == a.Rest() {
 			a.request.finish("")
 			s.rest(a, Suspended)
+		} else {
+			s.save(a)
 		}
 	case Rollback:
 		if c.Restart != nil {

@@ -217,7 +217,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		a.request.finish("it has exited")
 		s.rest(a, Exited)
 	case a.Phase == Suspending:
-		s.send(a, Command{Kind: Suspend})
+		s.send(a, Command{Kind: Suspend, Rest: a.Rest()})
 	case s.halted:
 		a.request.finish("the cluster is halted")
 		s.rest(a, Running)

@@ -149,31 +149,17 @@ func (s *Scheduler) Move(id, node string) *Request {
 }
 
 // Suspend saves an actor and stops it. If it cannot be saved, it keeps running.
-func (s *Scheduler) Suspend(id string) *Request {
-	return s.suspend(id, false)
-}
-
-// Pause makes the sleep of a suspended actor a suspension that was asked for.
-func (s *Scheduler) Pause(id string) {
-	if a := s.actors[id]; a.Phase == Suspended && !a.Paused {
-		a.Paused = true
-		s.save(a)
-	}
-}
+func (s *Scheduler) Suspend(id string) *Request { return s.SuspendAs(id, spec.Paused) }
 
 // Doze is Suspend, unless the actor's worker finds that it is idle no longer.
-func (s *Scheduler) Doze(id string) *Request {
-	return s.suspend(id, true)
-}
+func (s *Scheduler) Doze(id string) *Request { return s.SuspendAs(id, spec.Asleep) }
 
-func (s *Scheduler) suspend(id string, ifIdle bool) *Request {
+// SuspendAs is Suspend for a reason, which never replaces a firmer one. The head of an actor that rests already is written again.
+func (s *Scheduler) SuspendAs(id string, why spec.Rest) *Request {
 	a := s.actors[id]
-	// No idle actor takes back a suspension that a user has asked for.
-	ifIdle = ifIdle && (a.Phase == Running || a.IfIdle)
-	if a.Paused = !ifIdle; a.IfIdle != ifIdle {
-		if a.IfIdle = ifIdle; a.Phase == Suspending {
-			s.save(a)
-		}
+	a.IfIdle = why == spec.Asleep && (a.Phase == Running || a.IfIdle)
+	if a.setRest(max(why, a.Rest())); a.Phase == Suspending {
+		s.save(a)
 	}
 	return s.begin(id, &Request{kind: suspend}, Suspending)
 }

@@ -24,6 +24,9 @@ func (s *Scheduler) Respec(id string, changed spec.Actor) {
 		return
 	}
 	changed.Name, changed.Env = a.Spec.Name, nil
+	if a.Phase == Suspended { // The spec may have been read before the swap that suspended it.
+		changed = changed.AtRest(a.Rest())
+	}
 	a.Spec, a.Updating, a.Growth = changed, 0, 0
 	s.save(a)
 	s.touch(a)

@@ -101,11 +101,6 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		// Another maker's store charges for each request.
 		Sooner: s.GetInterval().AsDuration() == 0 && svc.ownStore,
 	}.WithDefaults()
-	var outdated bool // An earlier worker would run it without.
-	svc.term.Read(func(state leader.State) { outdated = state.Version() < 5 })
-	if s.DurableConnections && outdated {
-		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "durable connections need every node to be of this release: finish the upgrade")
-	}
 	actor.Ports = withPorts(nil, s.Ports)
 	if s.Outbound != nil {
 		var err error
@@ -170,6 +165,11 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	}
 	if actor.Outbound.ByName() {
 		if err := checkControls(svc.term, "an outbound rule by host name"); err != nil {
+			return nil, err
+		}
+	}
+	if actor.DurableConnections {
+		if err := checkControls(svc.term, "an actor with durable connections"); err != nil {
 			return nil, err
 		}
 	}

@@ -86,6 +86,8 @@ func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
 	a.Labels, a.Env, a.Memory = withLabels(a.Labels, req.Labels, nil), spec.MergeEnv(a.Env, req.Env), cmp.Or(req.MemoryBytes, a.Memory)
 	if req.Lifetime != nil {
 		a.Lifetime = req.Lifetime.AsDuration()
+	} else if req.Suspended && a.LifetimeStopped() { // A copy that rests is kept as its parent is.
+		a.Lifetime = 0
 	}
 	if req.SuspendAtExpiry != nil {
 		a.SuspendAtExpiry = *req.SuspendAtExpiry

@@ -8,6 +8,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -143,6 +144,10 @@ func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.Mo
 
 // Suspend implements the API.
 func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
+	why := spec.Paused
+	if req.Msg.Keep {
+		why = spec.Kept
+	}
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.SuspendResponse, error) {
 		a, err := svc.handOver(ctx, try, req.Msg.Name, func(tx leader.Tx, v placement.View, since uint64) (*placement.Request, error) {
 			if try.Earlier != nil {
@@ -152,17 +157,13 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 			}
 			tx.Note(v.ID, feed.Suspend, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
-			if v.Phase == placement.Suspended {
-				tx.Pause(v.ID)
+			if v.Phase == placement.Suspended && v.Rest() >= why {
 				return nil, nil
 			}
-			return tx.Suspend(v.ID), nil
+			return tx.Suspend(v.ID, why), nil
 		})
 		if err == nil && try.Earlier != nil && a.State != string(placement.StateSuspended) {
 			err = rpc.Errorf(connect.CodeAborted, "%s is %s: its suspension failed, or a later call has ended it", a.Name, a.State)
-		}
-		if err == nil {
-			err = svc.term.ForgetWake(ctx, a.Id)
 		}
 		return &v1.SuspendResponse{Actor: a}, err
 	})

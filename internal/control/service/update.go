@@ -220,7 +220,7 @@ func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	}
 	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
 		cmp.Or(m.MemoryBytes, a.Memory) == a.Memory && (m.Cpus == nil || *m.Cpus == a.CPUs) && maps.Equal(withLabels(a.Labels, m.Labels, m.RemoveLabels), a.Labels) &&
-		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
+		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && (a.LifetimeStopped() || !a.Expires.Before(expires)))
 }
 
 func (u *update) apply(h heads.Head) (spec.Actor, error) {
@@ -231,6 +231,9 @@ func (u *update) apply(h heads.Head) (spec.Actor, error) {
 	}
 	if m.Lifetime != nil {
 		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
+		if h.State == heads.Suspended && (h.Rest == spec.Kept || h.Spec.LifetimeStopped()) {
+			a = a.AtRest(spec.Kept)
+		}
 	}
 	if m.Outbound != nil {
 		var err error

@@ -62,6 +62,8 @@ type Head struct {
 	Ring *keyring.Ring `json:"-"`
 	// Due says that a Suspended head only waits for a worker: nobody has asked for it to rest.
 	Due bool `json:"due,omitempty"`
+	// Rest is why a Suspended head rests. An older release drops it, and goes by what [spec.Actor.AtRest] has changed.
+	Rest spec.Rest `json:"rest,omitempty"`
 	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.
 	LastOwner Owner `json:"last_owner,omitzero"`
 	// StopNote is set while a leader that cannot reach the owner wants it to stop.
@@ -150,7 +152,7 @@ func (h Head) restorable(generation uint64) (Kept, error) {
 
 // hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
 func (h *Head) hand(to Owner) {
-	h.Due, h.Unrun, h.StopNote = false, false, nil
+	h.Due, h.Unrun, h.StopNote, h.Rest = false, false, nil, spec.Asleep
 	if h.Owner, h.State = to, Active; h.Owned() {
 		h.Epoch++
 	}

@@ -115,14 +115,14 @@ func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner
 	})
 }
 
-// Suspend marks an actor that has no owner as one that should not run.
+// Suspend marks an actor that has no owner as one that should not run, and stores why in the same swap.
 // It returns [ErrFenced] if the actor has an owner or has ended.
-func (t *Table) Suspend(ctx context.Context, id string) (Head, error) {
+func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest) (Head, error) {
 	return t.Update(ctx, id, func(h *Head, _ bool) error {
 		if h.Owned() || h.State == Exited || h.State == Removed {
 			return ErrFenced
 		}
-		h.State, h.Due = Suspended, false
+		h.State, h.Due, h.Rest, h.Spec = Suspended, false, why, h.Spec.AtRest(why)
 		return nil
 	})
 }

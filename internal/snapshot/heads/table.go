@@ -122,9 +122,9 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version = version.Head.Stamp(version.Oldest)
+		next.Version = version.Head.Stamp(next.Spec.Needs())
 		if next.Encrypted() { // An earlier release would drop its keys.
-			next.Version = version.Head.Stamp(version.Encrypted)
+			next.Version = max(next.Version, version.Head.Stamp(version.Encrypted))
 		}
 		next.stamp()
 		err := next.encryptSpec()

@@ -152,7 +152,7 @@ class Sandbox:
             return False
 
     def set_timeout(self, timeout: float) -> None:
-        """Has the sandbox killed so many seconds from now. With 0 it lives on."""
+        """Has the sandbox killed so many seconds from now, or from the end of its pause. With 0 it lives on."""
         self._call("Update", lifetime=duration(timeout))
 
     def update(
@@ -207,8 +207,10 @@ class Sandbox:
         self._call("Rollback", generation=self._number(generation))
 
     def pause(self) -> None:
-        """Saves the sandbox and stops it, with its processes as they are."""
-        self._call("Suspend")
+        """Saves the sandbox and stops it, with its processes as they are. Its timeout stops, and counts anew from the resumption."""
+        actor = self._call("Suspend", keep=True)["actor"]
+        if actor["state"] == "suspended" and "expires" in actor:  # The leader has yet to be upgraded.
+            self.set_timeout(0)
 
     def resume(self) -> None:
         """Returns once the sandbox runs."""

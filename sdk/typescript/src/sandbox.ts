@@ -312,10 +312,12 @@ export class Sandbox {
     await this.call("Rollback", { generation: await this.numberOf(generation) });
   }
 
-  /** Saves the sandbox and stops it, with its processes as they are. */
+  /** Saves the sandbox and stops it, with its processes as they are. Its timeout stops, and counts anew from the resumption. */
   async pause(options?: NoOptions): Promise<void> {
     checkOptions(options, {});
-    await this.call("Suspend");
+    const { actor } = await this.call<{ actor: Actor }>("Suspend", { keep: true });
+    // A leader that has yet to be upgraded does not stop the timeout.
+    if (actor.state === "suspended" && actor.expires) await this.call("Update", { lifetime: "0s" });
   }
 
   /** Resolves once the sandbox runs. */
