@@ -20,7 +20,7 @@ const (
 	// Oldest is that of the oldest node or client that this build works beside.
 	Oldest Version = 4
 	// Current is this build's.
-	Current Version = 5
+	Current Version = 6
 )
 
 // Named is the first version in which a frame names its codec and key, and an extent its layout.
@@ -73,6 +73,7 @@ var stamps = [Current + 1][kinds]int{
 	3: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // MinLZ frames; limits, lifetimes and labels; segments
 	4: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // more of the engine's state
 	5: {Head: 5, Manifest: 5, State: 5, Disk: 5}, // a frame names its codec and key, and an extent its layout; nested sandboxes; encryption
+	6: {Head: 5, Manifest: 5, State: 5, Disk: 5},
 }
 
 // Stamp returns the stamp for data that is written while the cluster has version v.

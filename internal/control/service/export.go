@@ -14,7 +14,9 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/snapshot/export"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/gc"
@@ -71,7 +73,9 @@ func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.Exp
 			_ = svc.config.Repo.Heads.RenewPin(ctx, h.ID, reader) // If all fail, the export may miss a pack, and says so.
 		}
 	}()
-	return export.Write(ctx, exportStream{stream, k.Generation}, svc.config.Keys.SigningKey(), svc.config.Repo, svc.config.HostFiles, h, k)
+	var v version.Version
+	svc.creator.term.Read(func(state leader.State) { v = state.Version() })
+	return export.Write(ctx, exportStream{stream, k.Generation}, svc.config.Keys.SigningKey(), v, svc.config.Repo, svc.config.HostFiles, h, k)
 }
 
 // choose returns the head and the generation to export.

@@ -29,7 +29,7 @@ import (
 
 // A Header describes the actor in a file.
 type Header struct {
-	// Version is that of the build that wrote it.
+	// Version is the lowest that a cluster must have to import it.
 	Version    version.Version  `json:"version"`
 	Spec       spec.Actor       `json:"spec"`
 	FirstName  string           `json:"first_name"`
@@ -44,7 +44,8 @@ type Header struct {
 }
 
 // Write writes the generation k of h, which the caller keeps from being collected. After an error, what it has written cannot be imported.
-func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, repo *snapshot.Repo, hostFiles fsck.HostFiles, h heads.Head, k heads.Kept) error {
+// The generation may hold all that the cluster's version v allows.
+func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.Version, repo *snapshot.Repo, hostFiles fsck.HostFiles, h heads.Head, k heads.Kept) error {
 	g, err := repo.Heads.Open(ctx, h, k)
 	if err != nil {
 		return err
@@ -54,7 +55,7 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, repo *snaps
 		return err
 	}
 	header := Header{
-		Version: version.Current, Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
+		Version: max(v, version.Named), Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
 		Generation: k.Generation, CutAt: g.Manifest.CutAt, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, Afresh: k.Afresh,
 	}
 	header.Spec.Name, header.Spec.URLSecret, header.Spec.RequestID = spec.Bare(h.Spec.Name), "", ""

@@ -64,7 +64,7 @@ func sample(pages uint64) (file, memory, discarded []byte) {
 		h = must(w.Commit(bg, must(w.Upload(bg, cut)), snapshot.CommitOptions{}))
 	}
 	var out bytes.Buffer
-	must(0, Write(bg, &out, signingKey, repo, hostFiles, h, h.Latest()))
+	must(0, Write(bg, &out, signingKey, version.Current, repo, hostFiles, h, h.Latest()))
 	discarded = slices.Clone(memory[:page.Size])
 	clear(memory[:page.Size])
 	return out.Bytes(), memory, discarded
