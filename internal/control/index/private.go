@@ -20,6 +20,16 @@ import (
 type storedActor struct {
 	placement.Record
 	Private []byte `json:"private,omitempty"`
+	// RestartArgs has those of a Restart that is not encrypted, in CBOR. JSON takes up to six bytes for one,
+	// and etcd has no room for two commands of that size.
+	RestartArgs []byte `json:"restart_args,omitempty"`
+}
+
+func decodeActor(value []byte) (a storedActor, err error) {
+	if err = json.Unmarshal(value, &a); err == nil && a.Restart != nil && a.RestartArgs != nil {
+		err = cbor.Unmarshal(a.RestartArgs, &a.Restart.Args)
+	}
+	return a, err
 }
 
 type privateActor struct {
@@ -37,8 +47,15 @@ type storedRequest struct {
 // withheld begins the text that stands for a URL secret. The rest is random, so that a leader of version 4 opens no port to a guess.
 const withheld = "withheld:"
 
-// encrypt returns what to store for the value of a write. With no cipher, that is the value itself.
+// encrypt returns what to store for the value of a write. The cipher may be nil.
 func encrypt(cipher *keyring.Cipher, value any) any {
+	if r, ok := value.(*placement.Record); ok && cipher == nil && r.Restart != nil {
+		a := storedActor{Record: *r}
+		a.RestartArgs, _ = cbor.Marshal(r.Restart.Args) // Strings always encode.
+		a.Restart = new(*r.Restart)
+		a.Restart.Args = nil
+		return a
+	}
 	if cipher == nil {
 		return value
 	}
@@ -48,7 +65,7 @@ func encrypt(cipher *keyring.Cipher, value any) any {
 	}
 	switch v := value.(type) {
 	case *placement.Record:
-		a := storedActor{*v, hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart})}
+		a := storedActor{Record: *v, Private: hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart})}
 		if a.Spec.Args, a.Spec.URLSecret = nil, withheld+rand.Text(); a.Restart != nil {
 			a.Restart = &spec.Restart{}
 		}
@@ -75,8 +92,8 @@ func decrypt(cipher *keyring.Cipher, stored []byte, private any) error {
 
 // addActor leaves out a record whose private part a leader of version 4 has dropped. It is made again from its head.
 func (x *Contents) addActor(cipher *keyring.Cipher, value []byte) error {
-	var a storedActor
-	if err := json.Unmarshal(value, &a); err != nil {
+	a, err := decodeActor(value)
+	if err != nil {
 		return err
 	}
 	if a.Private != nil {
@@ -105,8 +122,8 @@ func decodeRequest(cipher *keyring.Cipher, value []byte) (ledger.Entry, error) {
 // plainValue returns the value of the write that has stored an actor or a request, or nil if no part of that is left to encrypt.
 func plainValue(key string, stored []byte) (any, error) {
 	if strings.HasPrefix(key, actorKeys) {
-		var a storedActor
-		if err := json.Unmarshal(stored, &a); err != nil || strings.HasPrefix(a.Spec.URLSecret, withheld) {
+		a, err := decodeActor(stored)
+		if err != nil || strings.HasPrefix(a.Spec.URLSecret, withheld) {
 			return nil, err
 		}
 		return &a.Record, nil

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -28,6 +27,8 @@ type Writer struct {
 	wrapped  keyring.Wrapped
 	storedBy string
 	cipher   atomic.Pointer[keyring.Cipher]
+	// incomplete says that this term has left an actor's record out.
+	incomplete atomic.Bool
 }
 
 // whileLeading begins a transaction that does nothing once the leader's key is another.
@@ -102,48 +103,6 @@ func (w *Writer) scanRange(ctx context.Context, from, to string, each func(*mvcc
 			return nil
 		}
 	}
-}
-
-// Commit makes the writes in order, each only while this term lasts. With none, it still confirms that through a quorum.
-func (w *Writer) Commit(ctx context.Context, entries []Write) error {
-	for {
-		// Etcd answers a transaction without any operation from its local copy.
-		ops := []clientv3.Op{clientv3.OpGet(leaderKey)}
-		// Nor does it take two writes of one key.
-		seen := map[string]bool{}
-		for size, tied := 0, false; len(entries) > 0; entries = entries[1:] {
-			e := entries[0]
-			full := len(ops) >= maxTxnOps-2 || size >= maxTxnBytes
-			if seen[e.key] || full && (!tied || e.tied) || e.tied && len(entries) > 1 && seen[entries[1].key] {
-				break
-			}
-			seen[e.key], tied = true, e.tied
-			if e.value == nil {
-				ops = append(ops, clientv3.OpDelete(e.key))
-				continue
-			}
-			data, err := json.Marshal(encrypt(w.cipher.Load(), e.value))
-			if err != nil {
-				return err
-			}
-			ops, size = append(ops, clientv3.OpPut(e.key, string(data))), size+len(data)
-		}
-		if err := w.transact(ctx, ops); err != nil || len(entries) == 0 {
-			return err
-		}
-	}
-}
-
-func (w *Writer) transact(ctx context.Context, ops []clientv3.Op) error {
-	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
-	defer cancel()
-	res, err := w.whileLeading(ctx).Then(ops...).Commit()
-	if err != nil {
-		return fmt.Errorf("write index: %w", err)
-	} else if !res.Succeeded {
-		return errDeposed
-	}
-	return nil
 }
 
 // Empty deletes the index and the request ids.
