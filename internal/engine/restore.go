@@ -109,7 +109,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return fmt.Errorf("shared memory: %w", err)
 	}
 	defer objects.Close()
-	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects, s.Descriptors.Locked())
+	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects, s.Descriptors.Locked(), append(s.Descriptors.Uses(), s.Tasks.Uses()...))
 	if err != nil {
 		return fmt.Errorf("files: %w", err)
 	}

@@ -177,3 +177,18 @@ func readEntries(fd int) (entries []entry, err error) {
 		}
 	}
 }
+
+// Uses returns how a restore opens each file that has a description.
+func (s *State) Uses() (uses []fileref.Request) {
+	for _, d := range s.Descs {
+		if d.Kind != KindFile {
+			continue
+		}
+		use := fileref.Request{ID: d.File, Flags: d.Flags}
+		if d.Cursor != nil {
+			use.Flags |= unix.O_DIRECTORY
+		}
+		uses = append(uses, use)
+	}
+	return uses
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // An Inotify is the state of an inotify instance.
@@ -389,8 +390,8 @@ func (r *Restorer) watch(instances []int, withHandle bool, open func(Watch) (int
 				continue
 			}
 			err := r.addWatch(i, w, open)
-			// It had been deleted, and what held it has come back without it. Or the cut could not tell its name from another.
-			if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EEXIST) {
+			// It had been deleted, and what held it has come back without it. Or this host lacks it, or the cut could not tell its name from another.
+			if errors.Is(err, unix.ESTALE) || sandbox.Absent(err) || errors.Is(err, unix.EEXIST) {
 				err = r.addWatch(i, w, deletedFile)
 			}
 			if err != nil {

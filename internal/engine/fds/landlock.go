@@ -54,8 +54,11 @@ func (r *Restorer) createRulesets() error {
 func (r *Restorer) denyRights(descs []int) error {
 	byRights := map[uint64][]int{}
 	for _, i := range descs {
-		if d := &r.state.Descs[i]; d.Denied != 0 && !r.gone(d) {
-			byRights[d.Denied] = append(byRights[d.Denied], i)
+		denied, err := r.noticeablyDenied(i)
+		if err != nil {
+			return err
+		} else if denied != 0 {
+			byRights[denied] = append(byRights[denied], i)
 		}
 	}
 	for denied, descs := range byRights {
@@ -73,6 +76,29 @@ func (r *Restorer) denyRights(descs []int) error {
 		}
 	}
 	return nil
+}
+
+// noticeablyDenied returns those of a description's denied rights that it could use. An entry of a proc has
+// neither a size nor a device, and the helper's domain would keep it from opening one of another process.
+func (r *Restorer) noticeablyDenied(desc int) (uint64, error) {
+	d := &r.state.Descs[desc]
+	if d.Denied == 0 || r.gone(d) {
+		return 0, nil
+	}
+	var st unix.Stat_t
+	if err := fileref.Stat(r.copies[desc], &st); err != nil {
+		return 0, err
+	}
+	switch {
+	case st.Mode&unix.S_IFMT == unix.S_IFCHR:
+		return d.Denied & unix.LANDLOCK_ACCESS_FS_IOCTL_DEV, nil
+	case st.Mode&unix.S_IFMT == unix.S_IFREG && d.Flags&unix.O_ACCMODE != unix.O_RDONLY:
+		if fs := new(unix.Statfs_t); unix.Fstatfs(r.copies[desc], fs) == nil && fs.Type == unix.PROC_SUPER_MAGIC {
+			return 0, nil
+		}
+		return d.Denied & unix.LANDLOCK_ACCESS_FS_TRUNCATE, nil
+	}
+	return 0, nil
 }
 
 func (r *Restorer) reopenIn(p *tracee.Process, desc int) error {

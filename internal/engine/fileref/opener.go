@@ -60,7 +60,8 @@ type Request struct {
 // NewOpener brings back the files that no path leads to: deleted files, entries of
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet. locked has the files with locks, each with the user who owns it.
-func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects, locked map[ID]uint32) (*Opener, error) {
+// uses has the ways in which descriptors and directories will be opened.
+func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects, locked map[ID]uint32, uses []Request) (*Opener, error) {
 	o := &Opener{state: s, sb: sb, init: init, shared: shared, handles: make([]int, len(s.Files)), descriptions: map[int]int{}}
 	for i := range o.handles {
 		o.handles[i] = -1
@@ -85,7 +86,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 			})
 		}
 	}
-	err = script.Steps(g.Wait, o.renameVanished, o.raiseGhosts, o.replaceVanished, o.openDead)
+	err = script.Steps(g.Wait, o.renameVanished, o.raiseGhosts, func() error { return o.replaceVanished(uses) }, o.openDead)
 	if err != nil {
 		o.Close()
 		return nil, err
@@ -95,7 +96,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 
 func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int, locked map[ID]uint32) (err error) {
 	h := *o.state.Files[i].Host
-	if f, err := o.sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+	if f, err := o.tryOpen(o.state.Files[i], unix.O_PATH|unix.O_NOFOLLOW); err == nil {
 		// A copy of the actor's is another file, even while it has the same content.
 		place, _, err := o.sb.Locate(int(f.Fd()))
 		same := false

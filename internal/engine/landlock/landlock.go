@@ -101,13 +101,17 @@ func (r Rule) add(sb *sandbox.Sandbox, init *tracee.Process, ruleset uint64) err
 		return init.Run(inject.NewCall(unix.SYS_LANDLOCK_ADD_RULE, ruleset, portRule, amd64.Words(r.Allowed, uint64(r.Port)), 0))
 	}
 	fd, err := r.File.Open(sb, init)
-	if errors.Is(err, unix.ENOENT) {
+	if sandbox.Absent(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	attr := binary.NativeEndian.AppendUint32(amd64.Words(r.Allowed), uint32(fd))
-	return init.Run(inject.NewCall(unix.SYS_LANDLOCK_ADD_RULE, ruleset, unix.LANDLOCK_RULE_PATH_BENEATH, attr, 0), inject.NewCall(unix.SYS_CLOSE, fd))
+	_, err = init.Call(unix.SYS_LANDLOCK_ADD_RULE, ruleset, unix.LANDLOCK_RULE_PATH_BENEATH, attr, 0)
+	if r.File.Path != "" && errors.Is(err, unix.EINVAL) { // It has rights for a directory, and this host has another file there.
+		err = nil
+	}
+	return errors.Join(err, script.Close(init, []int{fd}))
 }
 
 // Restrict adds the ruleset to the domain of a thread that has every capability in its user namespace.

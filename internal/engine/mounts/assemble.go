@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // No call locks a mount. The kernel locks all at once, with the flags that they have then, when it copies a namespace
@@ -176,6 +177,9 @@ func (a *assembly) stageMembers(id ID, root int) error {
 			tree, err := a.clone(m, m.Flags.whenLocked())
 			if err != nil {
 				return err
+			} else if isDir(tree) != isDir(place) { // This host has another file there.
+				unix.Close(tree)
+				continue
 			}
 			err = errors.Join(moveOnto(tree, place), unix.Close(place))
 			if places[member] = tree; err != nil {
@@ -192,10 +196,10 @@ func (a *assembly) stageMembers(id ID, root int) error {
 // findPlace sets places[id] to a descriptor for a path from dir. It leaves that unset if the path is missing, as
 // one of the kernel's or the host's files may be here. Then there is nothing to cover.
 func (a *assembly) findPlace(places map[ID]int, id ID, dir int, path string) error {
-	fd, err := openBelow(dir, path)
+	fd, err := openPlace(dir, path)
 	if err == nil {
 		places[id] = fd
-	} else if !errors.Is(err, unix.ENOENT) {
+	} else if !sandbox.Absent(err) {
 		return fmt.Errorf("find the mount point %q: %w", path, err)
 	}
 	return nil
@@ -211,7 +215,7 @@ func (a *assembly) attach(id ID) (err error) {
 		return err
 	}
 	switch point, found := a.points[id]; {
-	case found:
+	case found && isDir(tree) == isDir(point):
 		err = moveOnto(tree, point)
 	case m.Parent != 0:
 		return nil
@@ -246,6 +250,11 @@ func (a *assembly) settle(id ID, top int, path string) error {
 		}
 	}
 	root, exists := a.roots[id]
+	if exists && m.Type != 0 && isDir(root) != (m.Type == unix.S_IFDIR) { // It is this host's file, which left the mount no place.
+		unix.Close(root)
+		delete(a.roots, id)
+		exists = false
+	}
 	if exists {
 		if err := errors.Join(a.restrictExtras(id, root, m.Flags), m.Flags.set(root)); err != nil {
 			return err

@@ -51,6 +51,10 @@ type coveredFile struct {
 // Restore makes the file systems of s, so that source paths lead there. Its namespaces must be in namespaces,
 // and have the actor's mounts so far. The caller must close the result.
 func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *nest.Restorer) (*Restorer, error) {
+	adaptations, err := s.adaptToHost(sb)
+	if err != nil {
+		return nil, err
+	}
 	r := &Restorer{
 		State: s, sb: sb, init: init, namespaces: namespaces, changed: true, names: map[*Node]string{},
 		absent: map[string]bool{}, done: map[ID]bool{}, roots: map[ID]int{}, points: map[ID]int{}, covered: map[coveredFile]int{},
@@ -73,7 +77,7 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 		r.absent[rootOf(i)] = true
 		calls.Add("mkdir", unix.SYS_MKDIR, rootOf(i), 0o755)
 	}
-	err := errors.Join(errs[:]...)
+	err = errors.Join(errs[:]...)
 	if err == nil {
 		err = r.makeSystems(&calls, init, 0)
 	}
@@ -84,6 +88,9 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 		if err == nil && fs.Type == "tmpfs" {
 			err = r.fill(fs, rootOf(i))
 		}
+	}
+	if err == nil {
+		_, err = adaptations.Run(init)
 	}
 	if err != nil {
 		r.Close()
@@ -174,7 +181,10 @@ func (r *Restorer) Open(id ID, source string, deleted int) (fd int, err error) {
 		}
 		return fd, err
 	}
-	path := strings.TrimPrefix(strings.TrimSuffix(source, "/"), m.Source)
+	path, inside := below(strings.TrimSuffix(source, "/"), m.Source)
+	if !inside { // It was the root of a mount that has another source on this host.
+		path = ""
+	}
 	if fd, ok := r.covered[coveredFile{id, path}]; ok {
 		root, path = fd, ""
 	}

@@ -43,6 +43,8 @@ type Mount struct {
 	// Source is the source path of its root, which is empty for the actor's.
 	Source string `cbor:",omitempty"`
 	Flags  Flags
+	// Type is that of its root, as in a mode. It is zero from versions before 6.
+	Type uint32 `cbor:",omitempty"`
 	// Implied says that a recursive bind of its parent's source brings it along.
 	Implied bool `cbor:",omitempty"`
 	// Hidden says that a locked mount covers it, for good.

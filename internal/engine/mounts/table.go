@@ -118,6 +118,7 @@ func (t *Table) addTree(top mount, in nest.ID) {
 	var add func(m mount, parent *sighting, origin *ownMount, at string)
 	add = func(m mount, parent *sighting, origin *ownMount, at string) {
 		s := &sighting{Mount: &Mount{Namespace: in, At: at, Flags: m.flags & savedFlags, Implied: origin != nil}, mount: m, above: parent, origin: origin}
+		s.Type = uint32(t.typeOf(m.root))
 		t.state.Mounts, all = append(t.state.Mounts, s.Mount), append(all, s)
 		s.id, s.top, s.base, t.seen[m.address] = ID(len(t.state.Mounts)), s, s, s
 		if parent != nil {

@@ -41,7 +41,8 @@ func TestProcesses(t *testing.T) {
 }
 
 func TestMounts(t *testing.T) {
-	run(t, "mounts", "binds", "locks", "tmpfs", "quiet", "listed", "upgraded", "covered", "detached", "terminals", "dead", "pinned", "unavailable")
+	run(t, "mounts", "binds", "locks", "tmpfs", "quiet", "listed", "upgraded", "covered", "detached", "terminals", "dead", "pinned", "unavailable",
+		"crowded")
 }
 
 func TestNetwork(t *testing.T) { run(t, "network", "sockets", "unavailable") }
@@ -50,5 +51,5 @@ func TestLandlock(t *testing.T) {
 	if err := engine.CanLandlock(); err != nil {
 		t.Skip(err)
 	}
-	run(t, "landlock", "rules", "family", "nested")
+	run(t, "landlock", "rules", "family", "nested", "inspector")
 }

@@ -3,6 +3,7 @@ package nest
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Restorer holds the namespaces of a [State] until processes are in them.
@@ -39,7 +41,11 @@ func Restore(s *State, init *tracee.Process, used map[int32]bool) (*Restorer, er
 			used[id] = true
 		}
 	}
-	err := r.makeOwnedBy(0)
+	// A restore needs more than the actor had: the kernel counts each mount that waits to be attached as a namespace.
+	err := r.limitActor(func(string) string { return strconv.Itoa(math.MaxInt32) })
+	if err == nil {
+		err = r.makeOwnedBy(0)
+	}
 	for i, n := range s.Namespaces {
 		if id := ID(i + 1); n.Kind == User && err == nil {
 			err = WithHelper(init, 0, func(h *tracee.Process) error { return r.makeUsers(h, id) })
@@ -58,7 +64,7 @@ func Restore(s *State, init *tracee.Process, used map[int32]bool) (*Restorer, er
 func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 	n, all := r.Get(id), r.init.Threads[0].Status.CapPermitted
 	u, parent := n.Users, r.Users(n.Owner)
-	err := h.Run(inject.NewCall(unix.SYS_SETRESGID, u.GID, u.GID, u.GID), inject.NewCall(unix.SYS_SETRESUID, u.UID, u.UID, u.UID))
+	err := h.Run(enterProc(), inject.NewCall(unix.SYS_SETRESGID, u.GID, u.GID, u.GID), inject.NewCall(unix.SYS_SETRESUID, u.UID, u.UID, u.UID))
 	if err := errors.Join(err, r.Join(h.Caller(), n.Owner)); err != nil {
 		return err
 	}
@@ -75,7 +81,7 @@ func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 		return err
 	}
 	write := func(name, text string) {
-		writeFile(&s, fmt.Sprintf("/proc/%d/%s", first.NSTid, name), text)
+		writeFile(&s, fmt.Sprintf("%d/%s", first.NSTid, name), text)
 	}
 	if SetCapabilities(&s, all, all, 0); u.DenyGroups {
 		write("setgroups", "deny")
@@ -127,10 +133,14 @@ func (r *Restorer) makeOwnedBy(owner ID) error {
 	})
 }
 
-// As calls f with a helper that has every capability in a user namespace.
+// enterProc returns the call that makes /proc a helper's working directory. In a nested
+// user namespace it may no longer pass through the actor's root, which can have any owner and mode.
+func enterProc() inject.Call { return inject.NewCall(unix.SYS_CHDIR, "/proc") }
+
+// As calls f with a helper that has every capability in a user namespace, and works in /proc.
 func (r *Restorer) As(user ID, f func(*tracee.Process) error) error {
 	return WithHelper(r.init, 0, func(h *tracee.Process) error {
-		if err := r.Join(h.Caller(), user); err != nil {
+		if err := errors.Join(h.Run(enterProc()), r.Join(h.Caller(), user)); err != nil {
 			return err
 		}
 		return f(h)
@@ -256,22 +266,34 @@ func (r *Restorer) Finish() error {
 			return err
 		}
 	}
-	return nil
+	return r.limitActor(func(usual string) string { return usual })
+}
+
+// limitActor sets how many namespaces of each kind the whole actor may have.
+func (r *Restorer) limitActor(most func(usual string) string) error {
+	var s script.Script
+	for kind, usual := range sandbox.NamespaceLimits {
+		writeFile(&s, "/proc/sys/user/max_"+kind+"_namespaces", most(usual))
+	}
+	_, err := s.Run(r.init)
+	return err
 }
 
 func (u *Users) setLimits(member *tracee.Process) error {
 	var s script.Script
 	for name, most := range u.Limits {
-		writeFile(&s, "/proc/sys/user/"+name, strconv.FormatUint(most, 10))
+		writeFile(&s, "sys/user/"+name, strconv.FormatUint(most, 10))
 	}
 	_, err := s.Run(member)
 	return err
 }
 
-// writeFile adds the calls by which a helper writes a file, unless text is empty.
+// writeFile adds the calls by which a process writes a file, unless text is empty.
 func writeFile(s *script.Script, path, text string) {
 	if text != "" {
-		s.Add("write "+path, unix.SYS_WRITE, s.Add("open "+path, unix.SYS_OPEN, path, unix.O_WRONLY), text, len(text))
+		fd := s.Add("open "+path, unix.SYS_OPEN, path, unix.O_WRONLY)
+		s.Add("write "+path, unix.SYS_WRITE, fd, text, len(text))
+		s.Add("close "+path, unix.SYS_CLOSE, fd)
 	}
 }
 

@@ -154,6 +154,18 @@ type Directories struct {
 	Umask uint32
 }
 
+// Uses returns how a restore opens each working directory and root.
+func (s *State) Uses() (uses []fileref.Request) {
+	for _, p := range s.Processes {
+		for _, t := range p.Threads {
+			if d := t.Directories; d != nil {
+				uses = append(uses, fileref.Request{ID: d.Work, Flags: unix.O_PATH | unix.O_DIRECTORY}, fileref.Request{ID: d.Root, Flags: unix.O_PATH | unix.O_DIRECTORY})
+			}
+		}
+	}
+	return uses
+}
+
 // A Filter is a seccomp program and the flags that it was added with.
 type Filter struct {
 	Program []byte

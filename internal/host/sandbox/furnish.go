@@ -41,8 +41,9 @@ func (a *assembly) furnish(path string) error {
 	for _, parent := range []string{"/var/lib", "/var/cache", "/var/log"} {
 		entries, _ := os.ReadDir(parent)
 		for _, e := range entries {
-			if info, err := e.Info(); err == nil && e.IsDir() && !private(info.Mode()) {
-				dirs = append(dirs, filepath.Join(parent, e.Name()))
+			dir := filepath.Join(parent, e.Name())
+			if info, err := e.Info(); err == nil && e.IsDir() && !private(info.Mode()) && !slices.Contains(systemDirs, dir) {
+				dirs = append(dirs, dir)
 			}
 		}
 	}

@@ -107,8 +107,8 @@ func realDir(dir string) string {
 	return filepath.Join(realDir(filepath.Dir(dir)), filepath.Base(dir))
 }
 
-// hidesAll reports whether one of the paths is dir, or lies above it.
-func hidesAll(dir string, paths []string) bool {
+// within reports whether one of the paths is dir, or lies above it.
+func within(dir string, paths []string) bool {
 	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(dir+"/", strings.TrimSuffix(path, "/")+"/") })
 }
 
@@ -139,7 +139,8 @@ func (a *assembly) ownFiles() map[string][]byte {
 // writeMask fills layer, which lies over the host's dir, with a whiteout for each
 // secret and with the files that describe the actor.
 func (a *assembly) writeMask(dir, layer string) error {
-	if err := a.mirrorDir(dir, layer); err != nil {
+	source := a.sources[dir]
+	if err := a.mirrorDir(source, layer); err != nil {
 		return err
 	}
 	var own map[string][]byte
@@ -151,22 +152,14 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return err
 		}
 	}
-	secrets := below(dir, a.Hide)
-	if hidesAll(dir, a.Hide) { // An overlay has no whiteout for its root, so an empty directory covers the host's.
-		secrets = nil
-		nothing := benchPath("nothing", dir)
-		if err := errors.Join(os.Mkdir(nothing, 0o755), bind(nothing, benchPath("host", dir), a.idmap(unix.MOUNT_ATTR_RDONLY))); err != nil {
-			return fmt.Errorf("hide %s: %w", dir, err)
-		}
-	}
-	for _, path := range secrets {
-		if err := a.whiteout(dir, layer, strings.TrimPrefix(path, dir)); err != nil {
+	for _, path := range below(source, a.Hide) {
+		if err := a.whiteout(source, layer, strings.TrimPrefix(path, source)); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
 	return filepath.WalkDir(layer, func(path string, e fs.DirEntry, err error) error {
 		var st unix.Stat_t
-		if err != nil || !e.IsDir() || unix.Stat(dir+strings.TrimPrefix(path, layer), &st) != nil {
+		if err != nil || !e.IsDir() || unix.Stat(source+strings.TrimPrefix(path, layer), &st) != nil {
 			return err
 		}
 		return unix.UtimesNano(path, []unix.Timespec{st.Atim, st.Mtim})

@@ -15,12 +15,12 @@ import (
 // Nests returns [Config.Nests].
 func (s *Sandbox) Nests() bool { return s.state.Nests }
 
-// namespaceLimits has how many of each kind an actor may have.
-var namespaceLimits = map[string]string{"user": "256", "mnt": "128", "net": "256", "ipc": "128", "uts": "128", "cgroup": "128", "pid": "1024"}
+// NamespaceLimits has how many of each kind an actor may have.
+var NamespaceLimits = map[string]string{"user": "256", "mnt": "128", "net": "256", "ipc": "128", "uts": "128", "cgroup": "128", "pid": "1024"}
 
 // allowNesting runs in the actor's root, before its filter.
 func allowNesting() (err error) {
-	for kind, most := range namespaceLimits {
+	for kind, most := range NamespaceLimits {
 		err = errors.Join(err, os.WriteFile("/proc/sys/user/max_"+kind+"_namespaces", []byte(most), 0))
 	}
 	// The kernel lets a program mount a proc only if its namespace has one with nothing mounted on it, be that out of reach.

@@ -53,7 +53,7 @@ func (a *assembly) orderLayers(dir string) ([]string, error) {
 		return nil, nil
 	}
 	reversed, err := listsNewestFirst(benchPath("probe", dir))
-	if err := errors.Join(err, a.mirrorDir(dir, layer)); err != nil {
+	if err := errors.Join(err, a.mirrorDir(a.sources[dir], layer)); err != nil {
 		return nil, err
 	}
 	var fill func(rel string) error
@@ -72,7 +72,7 @@ func (a *assembly) orderLayers(dir string) ([]string, error) {
 		for i := 0; i < len(names) && err == nil; i++ {
 			if path := filepath.Join(rel, names[i]); !needed[path] {
 				err = unix.Mknod(layer+"/"+path, unix.S_IFCHR, 0)
-			} else if err = a.mirrorDir(dir+"/"+path, layer+"/"+path); err == nil {
+			} else if err = a.mirrorDir(a.sources[dir]+"/"+path, layer+"/"+path); err == nil {
 				err = fill(path)
 			}
 		}

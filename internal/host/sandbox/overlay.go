@@ -15,35 +15,12 @@ import (
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
-// systemDirs are the host's directories that an actor sees, where the host has them.
-// One that is a link on the host is the same link in the actor.
-var systemDirs = []string{
-	"/usr", "/etc", "/opt", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32",
-	"/var/lib/dpkg", "/var/lib/rpm",
-}
-
 // The ballast holds blocks and inodes while the actor runs, because mounting an overlay
 // needs a few for a moment, and an actor that has filled its volume must restore too.
 const (
 	ballast     = privateDir + "/ballast"
 	ballastDirs = 8
 )
-
-// shownDirs lists the system directories that the actor gets, and makes their mount points and layers in the volume.
-func shownDirs(root *os.Root) (dirs []string, err error) {
-	for _, dir := range HostDirs() {
-		err := ensureDir(root, dir)
-		if errors.Is(err, errNotDir) {
-			continue // the actor came from a host without it, and has its own use for the name
-		}
-		layer := privateDir + "/" + layerName(dir)
-		if err := errors.Join(err, ensureDir(root, layer), ensureDir(root, layer+".work"), fetchWorkDir(root, layer+".work")); err != nil {
-			return nil, fmt.Errorf("show the host's %s: %w", dir, err)
-		}
-		dirs = append(dirs, dir)
-	}
-	return dirs, nil
-}
 
 // fetchWorkDir does to a work directory what a mount will, so that the mount waits for no block from the store.
 func fetchWorkDir(root *os.Root, dir string) error {
@@ -70,7 +47,8 @@ func (a *assembly) mountSystemDirs() error {
 		return err
 	}
 	defer root.Close()
-	if err := errors.Join(root.RemoveAll("."+ballast), root.RemoveAll("."+retired)); err != nil {
+	// New layers come while the ballast holds the room that the mounts need.
+	if err := errors.Join(addLayers(root), root.RemoveAll("."+ballast), root.RemoveAll("."+retired)); err != nil {
 		return err
 	}
 	defer func() {
@@ -78,7 +56,7 @@ func (a *assembly) mountSystemDirs() error {
 			_ = root.MkdirAll(fmt.Sprint(".", ballast, "/", n), 0o700) // as many as there is room for
 		}
 	}()
-	dirs, err := shownDirs(root)
+	dirs, err := a.shownDirs(root)
 	if err != nil {
 		return err
 	}
@@ -134,7 +112,15 @@ func (a *assembly) mountSystemDirs() error {
 func benchPath(role, dir string) string { return workbench + "/" + role + "-" + layerName(dir) }
 
 func (a *assembly) makeLowerLayers(dir string) error {
-	if err := bind(dir, benchPath("host", dir), a.idmap(unix.MOUNT_ATTR_RDONLY)); err != nil {
+	source := hostSource(dir, a.Hide)
+	if source == "" { // An overlay has no whiteout for its root.
+		source = benchPath("nothing", dir)
+		if err := os.Mkdir(source, 0o755); err != nil {
+			return err
+		}
+	}
+	a.sources[dir] = source
+	if err := bind(source, benchPath("host", dir), a.idmap(unix.MOUNT_ATTR_RDONLY)); err != nil {
 		return err
 	}
 	return errors.Join(

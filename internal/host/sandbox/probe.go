@@ -10,16 +10,6 @@ import (
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
-// HostDirs returns the directories of this host that an actor without an image sees.
-func HostDirs() (dirs []string) {
-	for _, dir := range systemDirs {
-		if info, err := os.Lstat(dir); err == nil && info.IsDir() {
-			dirs = append(dirs, dir)
-		}
-	}
-	return dirs
-}
-
 // CheckOverlays stacks two overlays on each of [HostDirs], as a start does. The kernel
 // refuses that on a file system that is itself stacked. It leaves the host as it was.
 func CheckOverlays() error {

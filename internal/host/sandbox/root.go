@@ -40,7 +40,7 @@ func assemble(p plan, pid pidns.HostPID) ([]mount, error) {
 		return nil, err
 	}
 	defer userns.Close()
-	a := assembly{plan: p, userns: userns}
+	a := assembly{plan: p, userns: userns, sources: map[string]string{}}
 	for _, step := range []func() error{a.mountVolume, a.mountSystemDirs, a.mountDev} {
 		if err := step(); err != nil {
 			return nil, err
@@ -53,6 +53,8 @@ type assembly struct {
 	plan
 	userns *os.File
 	mounts []mount
+	// sources has the host's directory that lies under each overlay.
+	sources map[string]string
 	// names are the actor's host name, and those that it has had.
 	names []string
 }
@@ -109,7 +111,8 @@ func (a *assembly) mountDev() error {
 	if err := mountTmpfs("dev", dev, unix.MS_NOSUID, a.tmpfsOptions()); err != nil {
 		return err
 	}
-	err := withFileCreds(a.HostID, a.HostID, 1<<unix.CAP_MKNOD, func() (err error) {
+	// The way there leads through the actor's root, which may have any owner and mode.
+	err := withFileCreds(a.HostID, a.HostID, 1<<unix.CAP_MKNOD|1<<unix.CAP_DAC_READ_SEARCH, func() (err error) {
 		// The order gives the inode numbers.
 		for _, d := range []struct {
 			name         string

@@ -209,13 +209,26 @@ func (s *Sandbox) openInProc(name string, flags int) (*os.File, error) {
 // Open opens path as the actor sees it, never leaving its root nor following a magic
 // link. It uses the caller's credentials, and the actor may have put a FIFO or a link
 // into /proc there: pass O_PATH, and check the result with [Sandbox.Locate].
-func (s *Sandbox) Open(path string, flags int) (*os.File, error) {
+func (s *Sandbox) Open(path string, flags int) (*os.File, error) { return s.open(path, flags, 0) }
+
+// OpenDirectly is like Open, but follows no link.
+func (s *Sandbox) OpenDirectly(path string, flags int) (*os.File, error) {
+	return s.open(path, flags, unix.RESOLVE_NO_SYMLINKS)
+}
+
+// Absent reports whether err is what a path gives that led to a file on another host:
+// here a part of it is missing, is of another type, or is closed to the actor.
+func Absent(err error) bool {
+	return slices.ContainsFunc([]error{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.EACCES, unix.ENXIO}, func(e error) bool { return errors.Is(err, e) })
+}
+
+func (s *Sandbox) open(path string, flags int, resolve uint64) (*os.File, error) {
 	root, err := s.openInProc("root", unix.O_PATH)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	return openAt(root, path, flags, unix.RESOLVE_IN_ROOT)
+	return openAt(root, path, flags, resolve|unix.RESOLVE_IN_ROOT)
 }
 
 func openAt(dir *os.File, path string, flags int, resolve uint64) (*os.File, error) {

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -149,6 +150,7 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 		if err := devnum.Hold(); err != nil {
 			return nil, err
 		}
+		c.Hide = slices.Concat(c.Hide, closedUnderWritten(c.Root))
 	}
 	p := plan{Config: c}
 	p.Devices.Numbering = renumber(c.Root, c.Devices.Numbering, c.HostInodes)

@@ -77,4 +77,17 @@ static void nested(void) {
 	FAILS(mount("none", "/tmp", "tmpfs", 0, NULL), EPERM);
 }
 
-int main(int argc, char **argv) { return run_named((struct test[]){{"rules", rules}, {"family", family}, {"nested", nested}}, argv); }
+static void inspector(void) {
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	restrict_to(ruleset(TRUNCATE, 0, 0));
+	int maps = open("/proc/self/maps", O_RDONLY), memory = open("/proc/self/mem", O_RDWR), copy = 0;
+	CHECK(open("/proc/self/environ", O_RDONLY) >= 0);
+	checkpoint();
+	CHECK(read(maps, &copy, 1) == 1 && pread(memory, &copy, sizeof copy, (off_t)&memory) == sizeof copy && copy == memory);
+}
+
+int main(int argc, char **argv) {
+	return run_named((struct test[]){
+		{"rules", rules}, {"family", family}, {"nested", nested}, {"inspector", inspector},
+	}, argv);
+}

@@ -294,9 +294,26 @@ static void unavailable(void) {
 	restore_twice();
 }
 
+// crowded has more mounts than the actor may have namespaces, and as many of those as it may.
+static void crowded(void) {
+	int ready[2], made = 1;
+	char failure = 0;
+	enter(0, CLONE_NEWNS);
+	CHECK(!pipe(ready));
+	for (; !failure; made++) {
+		if (!fork()) _exit(close(1) || close(2) || write(ready[1], &(char){unshare(CLONE_NEWNS) ? errno : 0}, 1) != 1 || pause());
+		CHECK(read(ready[0], &failure, 1) == 1 && made < 200);
+	}
+	CHECK(failure == ENOSPC);
+	for (int i = 0; i < 140; i++) CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL));
+	checkpoint();
+	FAILS(unshare(CLONE_NEWNS), ENOSPC);
+}
+
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"binds", binds}, {"locks", locks}, {"tmpfs", tmpfs}, {"detached", detached}, {"terminals", terminals}, {"dead", dead},
 		{"quiet", quiet}, {"listed", listed}, {"upgraded", upgraded}, {"covered", covered}, {"pinned", pinned}, {"unavailable", unavailable},
+		{"crowded", crowded},
 	}, argv);
 }

@@ -1,0 +1,67 @@
+package sandbox
+
+import (
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// ownVarLib gives the test an empty /var/lib, in a mount namespace that ends with its thread. Two system directories lie there.
+func ownVarLib(t *testing.T) {
+	dir := t.TempDir()
+	runtime.LockOSThread()
+	check(t, os.Chmod(dir, 0o755), unshareMounts())
+	check(t, unix.Mount(dir, "/var/lib", "", unix.MS_BIND, ""))
+}
+
+func TestOwnFilesShowWhateverBecomesOfASystemDirectory(t *testing.T) {
+	t.Parallel()
+	const dir = "/var/lib/rpm"
+	c := newConfig(t)
+	c.Hide = []string{"/var/lib/dpkg/rpm/secret"}
+	ownVarLib(t)
+	put(t, dir+"/sub/host", "", 0o644)
+	check(t, run(t, c, "touch "+dir+"/sub/mine", "").Close())
+	sees := func(want string) {
+		t.Helper()
+		check(t, run(t, c, "cd "+dir+" && find * -type f | sort", want).Close())
+	}
+	check(t, os.Chmod(dir+"/sub", 0o750))
+	sees("sub/mine")
+	check(t, os.Chmod(dir+"/sub", 0o755), os.Chmod(dir, 0o700))
+	sees("sub/mine")
+	check(t, os.Chmod(dir, 0o755), os.Rename(dir, "/var/lib/unshown"))
+	sees("sub/mine")
+	check(t, run(t, c, "touch "+dir+"/later", "").Close(), os.Symlink("unshown", dir))
+	sees("later sub/mine")
+	check(t, os.Mkdir("/var/lib/dpkg", 0o755), os.Rename("/var/lib/unshown", "/var/lib/dpkg/rpm"), os.Remove(dir), os.Symlink("dpkg/rpm", dir))
+	put(t, c.Hide[0], "", 0o644)
+	sees("later sub/host sub/mine")
+}
+
+func TestANewSystemDirectoryCoversNoOwnFiles(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	ownVarLib(t)
+	check(t, run(t, c, "mkdir /var/lib/rpm; touch /var/lib/rpm/mine", "").Close())
+	put(t, "/var/lib/rpm/host", "", 0o644)
+	put(t, "/var/lib/dpkg/host", "", 0o644)
+	run(t, c, "cd /var/lib; ls dpkg/host rpm/mine", "dpkg/host rpm/mine")
+}
+
+func TestFilesThatAnEarlierReleaseLeftUnderAnOverlayShow(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	check(t, run(t, c, "echo first >/usr/first", "").Close())
+	put(t, c.Root+"/usr/later/file", "later\n", 0o644)
+	run(t, c, "cat /usr/first /usr/later/file", "first later")
+}
+
+func TestStartsWithAnyModeOfTheRoot(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	check(t, run(t, c, "chown 1000:1000 /; chmod 0 /", "").Close())
+	run(t, c, "stat -c '%a %u' /; ls /dev/null", "0 1000 /dev/null")
+}
