@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
 const maxEvent = 256 << 10
+
+// eventBuffers lends each reader a buffer while it has output to pass on, so that one which waits holds none.
+var eventBuffers pool.Pool[[]byte]
 
 // An Event is a piece of output, or else a gap.
 type Event struct {
@@ -91,10 +95,14 @@ func (c *Command) ReadSaved(ctx context.Context, role Role, from Cursor, save fu
 	}
 	for {
 		end, code := c.progress()
+		buffer := eventBuffers.Get()
+		r.pending.Data = (*buffer)[:0]
 		err := c.journal.Follow(ctx, r.next, false, take)
 		if err == nil {
 			err = r.flush()
 		}
+		*buffer, r.pending.Data = r.pending.Data, nil
+		eventBuffers.Put(buffer)
 		if err == nil {
 			err = c.claim(ctx, r)
 		}

@@ -25,9 +25,7 @@ import (
 
 const (
 	maxInputBytes = 1 << 20
-	// waitOutput is how much of each output WaitCommand returns.
-	waitOutput = 1 << 20
-	maxSignal  = 64
+	maxSignal     = 64
 	// saveFor is how long the checkpoints for a durable call may keep failing.
 	saveFor = 10 * time.Second
 )
@@ -289,28 +287,6 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 		}
 	}
 	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
-}
-
-// WaitCommand implements the API.
-func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id, req.Msg.Started)
-	if err != nil {
-		return nil, err
-	}
-	defer r.use()()
-	res := &v1.WaitCommandResponse{}
-	code, err := c.ReadSaved(ctx, command.Onlooker, command.Cursor{}, r.release, func(e command.Event) error {
-		tail := &res.Stdout
-		if e.Stderr {
-			tail = &res.Stderr
-		}
-		*tail = append(*tail, e.Data...)
-		excess := max(0, len(*tail)-waitOutput)
-		*tail, res.Truncated = (*tail)[excess:], res.Truncated || excess > 0 || e.Gap != ""
-		return nil
-	})
-	res.ExitCode = int32(code)
-	return connect.NewResponse(res), r.commandError(err)
 }
 
 // ListCommands implements the API.

@@ -13,7 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pool"
 )
 
-const readSize = 1 << 20
+const readSize = 128 << 10
 
 // buffers are for appending and reading, which would otherwise make garbage of every byte of output.
 var buffers = pool.Pool[[readSize]byte]{}

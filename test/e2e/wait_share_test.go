@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+func TestWaitsHoldOnlyTheirActorsShareOfOutput(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	c.Run("exec", "-d", "--session", "job", "a", "--", "sh", "-c", "head -c 1500000 /dev/zero; echo last; head -c 1M /dev/zero >&2; until [ -e end ]; do sleep 0.1; done")
+	api := c.Client()
+	ctx, leave := context.WithTimeout(t.Context(), localtest.Patience)
+	defer leave()
+	const waits = 60 // They would hold 120 MiB.
+	ended := make(chan error, waits)
+	for range waits {
+		go func() {
+			_, err := api.WaitCommand(ctx, "a", "job")
+			ended <- err
+		}()
+	}
+	if err := <-ended; connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatalf("the first wait ended with %v", err)
+	}
+	c.Run("exec", "a", "--", "touch", "end")
+	for range waits - 1 {
+		<-ended
+	}
+	for range waits { // Each gives its share back.
+		if end, err := api.WaitCommand(t.Context(), "a", "job"); len(end.GetStdout()) != 1<<20 || !bytes.HasSuffix(end.Stdout, []byte("last\n")) || !end.Truncated {
+			t.Fatalf("got %d bytes and %v", len(end.GetStdout()), err)
+		}
+	}
+}
