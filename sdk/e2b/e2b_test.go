@@ -23,7 +23,7 @@ func TestProtocol(t *testing.T) {
 	t.Run("together", func(t *testing.T) {
 		for tenant, test := range map[string]func(*localtest.Cluster, user){
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
-			"lent": testGatewayLendsNoRights,
+			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
@@ -128,7 +128,7 @@ func testAccess(c *localtest.Cluster, u user) {
 	stranger.want("GET /files?path=note", "", 401, "")
 	stranger.want("POST /process.Process/List", "{}", 401, "")
 	stranger.want("POST /ports/80-{id}", "", 403, "")
-	guess := strings.Replace(u.box.SandboxID, u.actor(), "sbx"+strings.Repeat("a", 26), 1)
+	guess := strings.Replace(u.box.SandboxID, u.actor(), "sbx"+strings.Repeat("a", address.NameDigits), 1)
 	stranger.want("GET http://80-"+guess+"."+u.box.Domain, "", 502, "was not found")
 	stranger.want("GET http://api."+u.box.Domain+"/v2/sandboxes", "", 403, "HTTPS")
 	stranger.header = map[string]string{"X-Forwarded-Proto": "https"}
@@ -153,6 +153,31 @@ func testAccess(c *localtest.Cluster, u user) {
 	for _, signed := range urls {
 		stranger.want("GET "+signed+"&path=note", "", 401, "invalid signature")
 	}
+}
+
+func testNoNameOpensAPort(c *localtest.Cluster, u user) {
+	u = u.create("")
+	u.start(`python3 -u -c 'from http.server import *; s = HTTPServer(("", 8000), SimpleHTTPRequestHandler); print(end="up"); s.serve_forever()'`).want("up")
+	u.want("GET http://8000-{id}."+u.box.Domain, "", 200, "")
+	var actor struct{ ID string }
+	c.JSON(&actor, "inspect", "secret/"+u.actor())
+	public := u.actor() + "-" + actor.ID // Metrics have both.
+	for _, guess := range []string{public, public + strings.Repeat("0", 20)} {
+		if status, _ := u.try("GET http://8000-"+guess+"."+u.box.Domain, ""); status == http.StatusOK {
+			u.t.Errorf("%s opens the port", guess)
+		}
+	}
+	var snapshot struct{ SnapshotID string }
+	check(u.t, json.Unmarshal([]byte(u.want("POST /sandboxes/{id}/snapshots", "", 201, "")), &snapshot))
+	u.want("GET /snapshots?sandboxID={id}", "", 200, snapshot.SnapshotID)
+	if strings.Contains(c.Run("inspect", "secret/"+snapshot.SnapshotID), u.box.SandboxID) {
+		u.t.Error("a snapshot has the ID of its sandbox")
+	}
+
+	old := address.SandboxPrefix + strings.Repeat("a", address.OldNameDigits)
+	c.Run("fork", "secret/"+u.actor(), old)
+	c.JSON(&actor, "inspect", old)
+	u.want("GET http://8000-"+old+"-"+actor.ID+"."+u.box.Domain, "", 200, "")
 }
 
 func testGatewayLendsNoRights(_ *localtest.Cluster, u user) {

@@ -1836,11 +1836,12 @@ func (x *AuthenticateRequest) GetTokenId() string {
 }
 
 type AuthenticateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	TokenId       string                 `protobuf:"bytes,150,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Tenant         string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TokenId        string                 `protobuf:"bytes,150,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,151,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuthenticateResponse) Reset() {
@@ -1885,6 +1886,13 @@ func (x *AuthenticateResponse) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *AuthenticateResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type AnnounceRequest struct {
@@ -3347,10 +3355,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05meter\x18\x96\x01 \x01(\fR\x05meter\"H\n" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x19\n" +
-	"\btoken_id\x18\x02 \x01(\tR\atokenId\"J\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\"t\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\btoken_id\x18\x96\x01 \x01(\tR\atokenId\"\x86\x02\n" +
+	"\btoken_id\x18\x96\x01 \x01(\tR\atokenId\x12(\n" +
+	"\x0fcluster_version\x18\x97\x01 \x01(\rR\x0eclusterVersion\"\x86\x02\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +

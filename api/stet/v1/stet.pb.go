@@ -303,6 +303,8 @@ type Actor struct {
 	LastLoss *Loss `protobuf:"bytes,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// It is suspended only because it was idle.
 	Asleep bool `protobuf:"varint,110,opt,name=asleep,proto3" json:"asleep,omitempty"`
+	// Ends its ID as a sandbox of E2B's protocol, which opens all its ports. A fork has another.
+	SandboxSecret string `protobuf:"bytes,111,opt,name=sandbox_secret,json=sandboxSecret,proto3" json:"sandbox_secret,omitempty"`
 	// When its lifetime ends, if it has one that no suspension has stopped.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Every tenant may fork it.
@@ -488,6 +490,13 @@ func (x *Actor) GetAsleep() bool {
 		return x.Asleep
 	}
 	return false
+}
+
+func (x *Actor) GetSandboxSecret() string {
+	if x != nil {
+		return x.SandboxSecret
+	}
+	return ""
 }
 
 func (x *Actor) GetExpires() *timestamppb.Timestamp {
@@ -5055,7 +5064,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x92\b\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xb9\b\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -5081,7 +5090,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
 	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x12*\n" +
 	"\tlast_loss\x18( \x01(\v2\r.stet.v1.LossR\blastLoss\x12\x16\n" +
-	"\x06asleep\x18n \x01(\bR\x06asleep\x124\n" +
+	"\x06asleep\x18n \x01(\bR\x06asleep\x12%\n" +
+	"\x0esandbox_secret\x18o \x01(\tR\rsandboxSecret\x124\n" +
 	"\aexpires\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
 	"\x06shared\x18\x1a \x01(\bR\x06shared\x12-\n" +
 	"\x12generation_unknown\x18< \x01(\bR\x11generationUnknown\x1a7\n" +

@@ -35,6 +35,9 @@ const Encrypted Version = 5
 // Controls is the first version in which an actor can be restarted, be given other limits, and be woken for a timer.
 const Controls Version = 5
 
+// SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.
+const SandboxSecrets Version = 6
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
@@ -55,6 +56,7 @@ func (s *Server) asTenant(w http.ResponseWriter, r *http.Request, token *v1.Auth
 		refuse(w, r, err)
 		return
 	}
+	s.cluster.Raise(version.Version(holder.ClusterVersion))
 	s.share(w, r.WithContext(rpc.ForToken(r.Context(), holder.TokenId)), holder.Tenant, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := serve(tenant{s, holder.TokenId}, w, r); err != nil {
 			refuse(w, r, err)
@@ -141,7 +143,7 @@ func (s *Server) grantOf(r *http.Request) (grant, error) {
 	return grant{}, unauthenticated("X-Access-Token is not this sandbox's: connect to it again")
 }
 
-// findAnywhere returns a sandbox of any tenant, as the controller sees it. Only who knows its secret name finds it.
+// findAnywhere returns a sandbox of any tenant, as the controller sees it. Only who knows its secret finds it.
 func (s *Server) findAnywhere(ctx context.Context, id address.SandboxID) (box sandbox, err error) {
 	place, err := askLeader(ctx, s.control.Locate, &v1.LocateRequest{Id: id.Actor, Pending: true})
 	if err == nil {

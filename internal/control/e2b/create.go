@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
@@ -59,6 +60,15 @@ type createOptions struct {
 
 func newName(prefix string) string { return prefix + strings.ToLower(rand.Text()) }
 
+// sandboxName returns a name with as many of the digits as gives it an ID that every node of the cluster can read.
+func (s *Server) sandboxName(digits string) string {
+	n := address.NameDigits
+	if s.cluster.Load() < version.SandboxSecrets {
+		n = address.OldNameDigits
+	}
+	return address.SandboxPrefix + strings.ToLower(digits[:n])
+}
+
 func environment(variables map[string]string) (env []string, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		if name == "" || strings.Contains(name, "=") {
@@ -72,7 +82,7 @@ func environment(variables map[string]string) (env []string, _ error) {
 // settings returns what a new sandbox has of its own, whatever it starts from.
 func (o createOptions) settings() (*v1.ForkRequest, error) {
 	req := &v1.ForkRequest{
-		NewName: newName(address.SandboxPrefix), MemoryBytes: o.memory(), Cpus: o.cpus(), SuspendAtExpiry: &o.AutoPause,
+		MemoryBytes: o.memory(), Cpus: o.cpus(), SuspendAtExpiry: &o.AutoPause,
 		Labels: map[string]string{templateLabel: o.TemplateID, wakesLabel: flag(o.AutoResume.Enabled), timeoutRebootsLabel: flag(isFalse(o.AutoPauseMemory))},
 	}
 	maps.DeleteFunc(req.Labels, func(_, value string) bool { return value == "" })
@@ -105,10 +115,11 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
+	req.NewName = t.sandboxName(rand.Text())
 	key := r.Header.Get("Idempotency-Key")
 	if key != "" {
 		sum := pki.ControllersMAC(t.secret, "creation by "+t.token+" of "+key)
-		req.NewName, req.RequestId = address.SandboxPrefix+sum[:26], sum[26:]
+		req.NewName, req.RequestId = t.sandboxName(sum), sum[26:]
 	}
 	labels, left := maps.Clone(req.Labels), req.Lifetime
 	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
@@ -203,7 +214,7 @@ func (b sandbox) fork(r *http.Request) (reply, error) {
 	for i := range results {
 		forks.Go(func() {
 			a, err := b.stet.ForkWith(r.Context(), &v1.ForkRequest{
-				Name: source.Name, NewName: newName(address.SandboxPrefix), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
+				Name: source.Name, NewName: b.sandboxName(rand.Text()), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
 			})
 			if err != nil {
 				_, problem := problemOf(err)

@@ -32,7 +32,7 @@ const (
 	// rebootsLabel says that it goes on without its processes after its present pause, and timeoutRebootsLabel after one at its timeout.
 	rebootsLabel, timeoutRebootsLabel = ownLabels + "reboot", ownLabels + "reboot-after-timeout"
 	// nameLabel and sourceLabel are a snapshot's name and sandbox.
-	nameLabel, sourceLabel = ownLabels + "name", ownLabels + "source"
+	nameLabel, sourceLabel = ownLabels + "name", address.SourceLabel
 )
 
 func flag(set bool) string { return map[bool]string{true: "yes"}[set] }
@@ -52,9 +52,11 @@ type sandbox struct {
 	user string
 }
 
-func (b sandbox) id() string {
-	return address.SandboxID{Name: spec.Bare(b.actor.Name), Actor: b.actor.Id}.String()
+func (b sandbox) address() address.SandboxID {
+	return address.NewSandboxID(spec.Bare(b.actor.Name), b.actor.Id, b.actor.SandboxSecret)
 }
+
+func (b sandbox) id() string { return b.address().String() }
 
 func (b sandbox) label(key string) string { return b.actor.Spec.Labels[key] }
 
@@ -84,7 +86,9 @@ func (t tenant) find(ctx context.Context, text string) (sandbox, error) {
 func (t tenant) inspect(ctx context.Context, name string, id address.SandboxID) (sandbox, error) {
 	a, err := t.stet.Inspect(ctx, name)
 	b := sandbox{tenant: t, actor: a}
-	if isNotFound(err) || err == nil && (a.Id != id.Actor || b.ended()) {
+	if err == nil && id.Secret != "" && a.SandboxSecret == "" {
+		err = rpc.Errorf(connect.CodeUnavailable, "the leading controller is too old for this sandbox: upgrade it")
+	} else if isNotFound(err) || err == nil && (!same(b.id(), id.String()) || b.ended()) {
 		err = errNoSandbox(id.String())
 	}
 	return b, err

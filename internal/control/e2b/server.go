@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
@@ -39,6 +40,7 @@ type Server struct {
 	control     stetv1connect.ControlServiceClient
 	secret      string
 	share       Share
+	cluster     version.Cluster
 	// signers and searches give turns at checking signed URLs.
 	signers, searches *semaphore.Weighted
 }

@@ -12,6 +12,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 const (
@@ -44,7 +45,7 @@ func (b sandbox) snapshot(r *http.Request) (reply, error) {
 	if err := decode(r, &options); err != nil {
 		return reply{}, err
 	}
-	labels := map[string]string{nameLabel: options.Name, sourceLabel: b.id(), rebootsLabel: flag(isFalse(options.Memory))}
+	labels := map[string]string{nameLabel: options.Name, sourceLabel: b.address().Public(), rebootsLabel: flag(isFalse(options.Memory))}
 	a, err := b.freeze(r.Context(), snapshotPrefix, labels, 0)
 	if err != nil {
 		return reply{}, err
@@ -67,7 +68,8 @@ func (t tenant) listSnapshots(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	if source := query.Get("sandboxID"); source != "" {
-		found = slices.DeleteFunc(found, func(a *v1.Actor) bool { return a.Spec.Labels[sourceLabel] != source })
+		id, _ := address.ParseSandboxID(source)
+		found = slices.DeleteFunc(found, func(a *v1.Actor) bool { return a.Spec.Labels[sourceLabel] != id.Public() })
 	}
 	return page(found, query, describeSnapshot)
 }

@@ -28,6 +28,7 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), SuspendAtExpiry: v.Spec.SuspendAtExpiry, Labels: v.Spec.Labels,
 		},
 		Shared: v.Spec.Shared, Asleep: fellAsleep(v.Record),
+		SandboxSecret: portToken(v.Spec.URLSecret, 0)[:20], // No port has that number.
 	}
 	if v.Spec.Outbound != nil {
 		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Rules()}

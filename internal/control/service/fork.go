@@ -11,6 +11,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -84,6 +85,9 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
 	a.Name, a.Shared, a.WakeAt = req.NewName, false, time.Time{}
 	a.Labels, a.Env, a.Memory = withLabels(a.Labels, req.Labels, nil), spec.MergeEnv(a.Env, req.Env), cmp.Or(req.MemoryBytes, a.Memory)
+	if req.Template != "" { // For a sandbox with an old name, that label has the whole ID.
+		delete(a.Labels, address.SourceLabel)
+	}
 	if req.Lifetime != nil {
 		a.Lifetime = req.Lifetime.AsDuration()
 	} else if req.Suspended && a.LifetimeStopped() { // A copy that rests is kept as its parent is.

@@ -65,7 +65,7 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 	res.Actors = svc.describer.describe(ctx, svc.heldUp(res.States)...)
 	res.Uncounted = max(res.States[string(placement.StateUnreachable)], maxPage) - maxPage
 	for _, a := range res.Actors {
-		a.Urls, a.Origins, a.Spec = nil, nil, nil
+		a.Urls, a.Origins, a.Spec, a.SandboxSecret = nil, nil, nil, ""
 	}
 
 	heldUp, answered := slices.Clone(res.Actors), map[string]bool{}

@@ -95,7 +95,9 @@ func (svc tokenService) Authenticate(ctx context.Context, req *connect.Request[v
 	} else if err != nil {
 		err = rpc.Errorf(connect.CodeUnavailable, "tokens cannot be checked while the store is away: try again")
 	}
-	return connect.NewResponse(&v1.AuthenticateResponse{Tenant: t.Tenant, TokenId: t.ID}), err
+	res := &v1.AuthenticateResponse{Tenant: t.Tenant, TokenId: t.ID}
+	svc.term.Read(func(s leader.State) { res.ClusterVersion = uint32(s.Version()) })
+	return connect.NewResponse(res), err
 }
 
 func tokenOf(t token.Token) *v1.Token {

@@ -4,6 +4,7 @@ package address
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -21,8 +22,13 @@ const (
 	EnvdPort = 49983
 	// SandboxHeader names the sandbox in those calls.
 	SandboxHeader = "E2b-Sandbox-Id"
-	// SandboxPrefix begins the name of each actor that is such a sandbox. 26 letters and digits follow, which are a secret.
+	// SandboxPrefix begins the name of each actor that is such a sandbox. [NameDigits] letters and digits follow.
 	SandboxPrefix = "sbx"
+	// NameDigits leaves room for a secret in the 63 characters of a host name's label.
+	// A name with OldNameDigits was made before all nodes knew secrets, and is itself the secret.
+	NameDigits, OldNameDigits = 13, 26
+	// SourceLabel is the label in which a snapshot names its sandbox.
+	SourceLabel = "e2b.source"
 )
 
 // Domain returns the domain in a gateway's pattern of origins. It is never empty, as the packages would then take E2B's own.
@@ -31,20 +37,32 @@ func Domain(pattern string) string {
 	return cmp.Or(domain, "the-gateway-has-no-domain.invalid")
 }
 
-// A SandboxID is an actor's name within its tenant, and its ID, by which the tenant can be found.
-type SandboxID struct{ Name, Actor string }
+// A SandboxID is an actor's name within its tenant, its ID, by which the tenant can be found, and the secret that opens its ports.
+type SandboxID struct{ Name, Actor, Secret string }
 
-var sandboxID = regexp.MustCompile(`^(` + SandboxPrefix + `[0-9a-z]{26})-([0-9a-f]{20})$`)
+// NewSandboxID returns the ID of an actor. One with an old name keeps the ID that its owner knows, which has no secret.
+func NewSandboxID(name, actor, secret string) SandboxID {
+	if len(name) == len(SandboxPrefix)+OldNameDigits {
+		secret = ""
+	}
+	return SandboxID{name, actor, secret}
+}
+
+var sandboxID = regexp.MustCompile(fmt.Sprintf(`^%s(?:[0-9a-z]{%d}-[0-9a-f]{40}|[0-9a-z]{%d}-[0-9a-f]{20})$`, SandboxPrefix, NameDigits, OldNameDigits))
 
 // ParseSandboxID reports whether a text could be from [SandboxID.String].
 func ParseSandboxID(text string) (SandboxID, bool) {
-	if m := sandboxID.FindStringSubmatch(text); m != nil {
-		return SandboxID{m[1], m[2]}, true
+	if !sandboxID.MatchString(text) {
+		return SandboxID{}, false
 	}
-	return SandboxID{}, false
+	name, rest, _ := strings.Cut(text, "-")
+	return SandboxID{name, rest[:20], rest[20:]}, true
 }
 
-func (id SandboxID) String() string { return id.Name + "-" + id.Actor }
+// Public leaves out the secret.
+func (id SandboxID) Public() string { return id.Name + "-" + id.Actor }
+
+func (id SandboxID) String() string { return id.Public() + id.Secret }
 
 // ParseSandboxLabel splits the PORT-ID with which a sandbox's host names begin.
 func ParseSandboxLabel(label string) (port uint32, id SandboxID, ok bool) {
