@@ -312,16 +312,21 @@ func (r *Restorer) configure() error {
 	return nil
 }
 
-// seek sets the position of a new description of f. Only a file with content must take it. A directory
-// that does not has been removed, and in /proc the text is made anew, or its process has gone.
+// seek sets the position of a new description of f. A file with content and a directory on the volume must take it, unless that
+// has been removed. An overlay's directory finds its place by name, and in /proc the text is made anew, or its process has gone.
 func seek(fd int, pos int64, f fileref.File) error {
 	_, err := unix.Seek(fd, pos, unix.SEEK_SET)
 	if err == nil || errors.Is(err, unix.ESPIPE) || strings.HasPrefix(string(f.Path), "/proc/") {
 		return nil
 	}
 	var st unix.Stat_t
-	if unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT != unix.S_IFREG {
+	if unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT != unix.S_IFREG && !isVolumeDirectory(fd, &st) {
 		return nil
 	}
 	return err
+}
+
+func isVolumeDirectory(fd int, st *unix.Stat_t) bool {
+	var fs unix.Statfs_t
+	return st.Mode&unix.S_IFMT == unix.S_IFDIR && st.Nlink > 0 && unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.EXT4_SUPER_MAGIC
 }

@@ -44,33 +44,59 @@ func mend(ctx context.Context, c Config, dev *os.File) (linked []uint64, err err
 	return linked, nil
 }
 
-// e2fsckConfig leaves alone the times from 2310 to 2378, which e2fsck takes for a fault
-// of old kernels, and the indexes of directories, though their feature is off in a repair.
+// e2fsckConfig leaves alone the times from 2310 to 2378, which e2fsck takes for a fault of old kernels.
 const e2fsckConfig = `[problems]
 0x010082 = {
 	force_no = true
 	no_ok = true
 }
-0x010047 = {
+`
+
+// keepIndexes extends e2fsckConfig for a run with the feature dir_index off. In that, e2fsck objects to each index. It also
+// checks a leaf that lies before its directory's first block with the wrong hash function, and would then clear the index.
+const keepIndexes = `0x010047 = {
 	force_no = true
 	no_ok = true
 	no_nomsg = true
 }
+0x020038 = {
+	force_no = true
+	no_ok = true
+}
 `
 
-// repair frees what no name leads to, and makes the bitmaps and counts anew. It
-// optimizes nothing, for that would move the entries of directories that are being read.
+// repair frees what no name leads to, and makes the bitmaps and counts anew. Unless an index is
+// damaged it optimizes nothing, for that would move the entries of directories that are being read.
 func repair(ctx context.Context, dev *os.File) error {
 	// No option keeps e2fsck from giving an index to each large directory of an image.
 	if err := allowIndexes(dev, false); err != nil {
 		return err
 	}
-	const corrected = 1
-	_, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-y", "-E", "fixes_only", dev.Name())
-	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != corrected) {
+	if err := correct(ctx, dev.Name(), e2fsckConfig+keepIndexes); err != nil {
 		return err
 	}
-	return allowIndexes(dev, true)
+	if err := allowIndexes(dev, true); err != nil {
+		return err
+	}
+	// Only with the feature can e2fsck tell a damaged index from a sound one.
+	const uncorrected = 4
+	if _, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-n", "-E", "fixes_only", dev.Name()); !exitedWith(err, uncorrected) {
+		return err
+	}
+	return correct(ctx, dev.Name(), e2fsckConfig)
+}
+
+func correct(ctx context.Context, dev, config string) error {
+	const corrected = 1
+	if _, err := runTool(ctx, config, "e2fsck", "-f", "-y", "-E", "fixes_only", dev); !exitedWith(err, corrected) {
+		return err
+	}
+	return nil
+}
+
+func exitedWith(err error, code int) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.ExitCode() == code
 }
 
 // allowIndexes sets the feature dir_index in the superblock, which has no checksum.

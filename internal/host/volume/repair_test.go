@@ -152,6 +152,36 @@ func TestARepairKeepsThePlacesInDirectories(t *testing.T) {
 	}
 }
 
+// scatteredDirectory makes "spool", an indexed directory with leaves that lie before its first block.
+func scatteredDirectory(t *testing.T) (*Volume, *image) {
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), "mkdir work; cd work; seq 100 | xargs mkdir; mkdir spool; seq 1 2 100 | xargs rmdir; seq -f spool/job-%g 5000 | xargs touch; mv spool ..")
+	im.commit(t, v)
+	return v, im
+}
+
+func TestARepairKeepsTheIndexOfAScatteredDirectory(t *testing.T) {
+	t.Parallel()
+	v, im := scatteredDirectory(t)
+	c := im.config(t)
+	c.Check = Always
+	if !bytes.Equal(dirents(t, filepath.Join(v.Path(), "spool")), dirents(t, filepath.Join(openVolume(t, c).Path(), "spool"))) {
+		t.Error("its entries have other places")
+	}
+}
+
+func TestARepairMendsAnIndexThatIsWrong(t *testing.T) {
+	t.Parallel()
+	v, im := scatteredDirectory(t)
+	check(t, e2fsprogs(t.Context(), "set_super_value hash_seed 01234567-89ab-cdef-0123-456789abcdef\n", "debugfs", "-w", "-f", "-", im.Path))
+	c := im.config(t)
+	c.Check = Always
+	const lookUp = "seq -f spool/job-%g 5000 | xargs stat -c '%n %i' | cksum"
+	if shell(t, openVolume(t, c).Path(), lookUp) != shell(t, v.Path(), lookUp) {
+		t.Error("some of its names are not found")
+	}
+}
+
 // dirents returns a directory's entries, with the place of each.
 func dirents(t *testing.T, dir string) []byte {
 	f, err := os.Open(dir)
