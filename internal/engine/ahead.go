@@ -8,12 +8,14 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
 )
 
 // prepare does all that can be done while the actor runs.
 func (c *cutter) prepare(ctx context.Context) (err error) {
 	b := newThrottle(ctx, c.Tree)
 	b.settle = func() error { return c.briefStop(ctx, nil, func(*pause) {}) }
+	b.still = func(f func() error) error { return c.stillStop(ctx, nil, func(*pause) error { return f() }) }
 	defer func() {
 		longest, failure := b.release()
 		c.longest, err = max(c.longest, longest), errors.Join(err, failure)
@@ -54,7 +56,7 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 			return err
 		}
 	}
-	if err := c.shared.Ahead(ctx, pids); err != nil {
+	if err := c.shared.Ahead(ctx, pids, b.Still); err != nil {
 		return err
 	}
 	return c.memory.Ahead(ctx, b, last)
@@ -66,7 +68,10 @@ const mostWatched = 2 * processBatch
 // watchShared spares the pause from hashing large shared memory. If it cannot, that only costs time.
 func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []pidns.HostPID) error {
 	var unwatched error
-	err := c.briefStop(ctx, pids, func(p *pause) { unwatched = errors.Join(c.memory.Watch(p.Procs[1:]), p.Check()) })
+	err := c.stillStop(ctx, pids, func(p *pause) error {
+		unwatched = errors.Join(c.memory.Watch(p.Procs[1:]), p.Check())
+		return nil
+	})
 	if err == nil && unwatched == nil {
 		if unwatched = c.memory.Protect(); unwatched == nil {
 			err = b.Settle()
@@ -83,13 +88,21 @@ func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []pidns.Host
 
 // briefStop stops the tree, and of its sleeping threads the wanted ones, while during runs.
 func (c *cutter) briefStop(ctx context.Context, wanted []pidns.HostPID, during func(*pause)) error {
+	return c.stopWhile(ctx, c.checkpoint.PlanBriefStop(), wanted, func(p *pause) error { during(p); return nil })
+}
+
+// stillStop is a brief stop for work that could harm a running actor. It also stops the sleepers that a packet or a near timeout could wake.
+func (c *cutter) stillStop(ctx context.Context, wanted []pidns.HostPID, during func(*pause) error) error {
+	return c.stopWhile(ctx, c.checkpoint.PlanBriefStop().Still(), wanted, during)
+}
+
+func (c *cutter) stopWhile(ctx context.Context, s policy.Stop, wanted []pidns.HostPID, during func(*pause) error) error {
 	defer c.rush()()
-	p, err := c.stopAll(ctx, c.checkpoint.PlanBriefStop(), nil, func(tid pidns.HostPID) bool { return slices.Contains(wanted, tid) })
+	p, err := c.stopAll(ctx, s, nil, func(tid pidns.HostPID) bool { return slices.Contains(wanted, tid) })
 	if err != nil {
 		return err
 	}
-	during(p)
-	err = p.end(false)
+	err = errors.Join(during(p), p.end(false))
 	c.count(time.Since(p.Began))
 	return err
 }

@@ -59,6 +59,9 @@ func (c *cutter) stopAll(ctx context.Context, s policy.Stop, beginning func(), w
 // stopToCapture stops the tree, if possible in a state that any kernel can go on from.
 func (c *cutter) stopToCapture(ctx context.Context, beginning func()) (*pause, error) {
 	s := c.checkpoint.PlanStop()
+	if c.shared.Large() { // An object that a sleeper frees during the pause would stay charged to the actor.
+		s = s.Still()
+	}
 	p, err := c.stopAll(ctx, s, beginning, c.unknown)
 	if err != nil || !s.AvoidsVDSO {
 		return p, err
@@ -95,7 +98,6 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	k := &capture{state: state{Version: version.State.Stamp(version.Oldest)}, objects: c.shared.Begin()}
-	defer k.objects.Close()
 	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
 	defer k.table.Close()
 
@@ -112,6 +114,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	at := time.Now()
 	k.splits.note("stopped")
 	err = c.capture(p, k)
+	k.objects.Close()
+	k.table.Mounts.Close() // A file of a tmpfs that stayed open would keep its memory after its removal.
 	c.shielded = p.WantedShield()
 	if err == nil && c.Hold {
 		defer func() {

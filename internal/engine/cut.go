@@ -113,6 +113,5 @@ func (t *Tree) beginBurst(ctx context.Context, checkpoint *policy.Checkpoint, o 
 func (c *cutter) endBurst() {
 	c.endTurn()
 	c.memory.Unwatch()
-	c.shared.Close()
 	c.cutting.Unlock()
 }

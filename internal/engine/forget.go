@@ -14,6 +14,5 @@ func (t *Tree) Forget() {
 	}
 	t.rest.Store(nil)
 	t.memory.Close()
-	t.shared.Close()
 	t.memory, t.shared = memory.NewTracker(t.config.Stage, t.config.Sandbox.Cgroup()), shmem.NewTracker(t.config.Stage, t.config.Sandbox)
 }

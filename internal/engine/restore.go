@@ -121,7 +121,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}
 	defer func() { err = errors.Join(err, descriptors.Close()) }()
 	descriptors.Arrive = t.files.Network().Arrive
-	spaces, err := t.planMemory(ctx, s, memory.Site{Init: init, Opener: opener, Source: src, Mapped: s.Descriptors.MappedLocker()})
+	spaces, err := t.planMemory(ctx, s, memory.Site{Init: init, Opener: opener, Objects: objects, Source: src, Mapped: s.Descriptors.MappedLocker()})
 	if err != nil {
 		return fmt.Errorf("memory: %w", err)
 	}

@@ -27,6 +27,7 @@ type throttle struct {
 	done    chan struct{}
 	cycling sync.WaitGroup
 	settle  func() error // Stops the tree for a moment.
+	still   func(func() error) error
 
 	mu      sync.Mutex // Guards the rest.
 	level   memory.Level
@@ -59,6 +60,8 @@ func (b *throttle) AwaitTurn() {
 }
 
 func (b *throttle) Settle() error { return b.settle() }
+
+func (b *throttle) Still(f func() error) error { return b.still(f) }
 
 // hold stops the tree while during runs, which is told how long that took.
 func (b *throttle) hold(during func(stopping time.Duration)) error {

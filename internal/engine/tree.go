@@ -170,7 +170,6 @@ func (t *Tree) Close() error {
 		s.closeFiles()
 	}
 	t.memory.Close()
-	t.shared.Close()
 	t.initMem.Close()
 	t.turnstile.Close()
 	t.starts.Close()

@@ -326,3 +326,15 @@ func (o *Opener) Close() error {
 	o.sb.Unpin()
 	return o.revival.End()
 }
+
+// Shared returns the object of shared memory that a file is, or zero. The id may be zero.
+func (o *Opener) Shared(id ID) shmem.ID {
+	if id == 0 {
+		return 0
+	}
+	f := &o.state.Files[id-1]
+	if f.Shared == 0 {
+		return o.shared.At(string(f.Path))
+	}
+	return f.Shared
+}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/parallel"
 )
@@ -37,7 +35,10 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 		if now, err := t.cgroup.Resident(); err == nil {
 			t.dropFreedAhead(now)
 		}
-		r := t.beginRound()
+		r, err := t.beginRound(throttle)
+		if err != nil {
+			return fmt.Errorf("track new mappings: %w", err)
+		}
 		if t.Method == Twin {
 			r.protectRest()
 			return nil
@@ -51,7 +52,8 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 				return nil
 			}
 			// Filling fresh memory is too slow for a pause.
-			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.allowance/3))
+			expected := left.bytes + t.changedFileBytes
+			t.stage.Reserve(min(int64(expected+expected/4), t.allowance/3))
 			return nil
 		}
 		throttle.Set(pace.level)
@@ -71,13 +73,14 @@ type round struct {
 type sweep struct {
 	*space
 	vmas    []vma
-	areas   []area      // not yet protected
+	grown   bool        // It has data in mappings that are not registered.
+	areas   page.Ranges // not yet protected
 	pending page.Ranges // written when the round began
 	shared  page.Ranges // taken out of those, because the pause is likely to borrow them
 }
 
 // beginRound protects the first slice of each space, and looks at the rest.
-func (t *Tracker) beginRound() *round {
+func (t *Tracker) beginRound(throttle Throttle) (*round, error) {
 	r := &round{Tracker: t}
 	for _, s := range t.spaces {
 		if s.uffd >= 0 {
@@ -92,15 +95,71 @@ func (t *Tracker) beginRound() *round {
 		}
 		w.doubted = slices.DeleteFunc(w.doubted, func(r page.Range) bool { return w.uffd.unprotect(r) == nil })
 		w.vmas, _ = listMappings(w.tid, false) // A process may end at any time.
-		w.areas = w.registerNew(w.vmas)
-		w.protectSlice()
-		w.pending = w.owed.Union(w.unprotected(w.areas))
+		w.grown = w.hasUntrackedData()
+		return nil
+	})
+	looked := time.Since(began)
+	afterListing()
+	if err := r.registerNew(throttle); err != nil {
+		return nil, err
+	}
+	began = time.Now().Add(-looked)
+	_ = parallel.All(len(r.sweeps), func(i int) error {
+		if w := &r.sweeps[i]; time.Since(began) < longestLook {
+			w.areas = anonymousAreas(w.vmas)
+			w.protectSlice()
+			w.pending = w.owed.Union(w.unprotected(w.areas))
+		}
 		return nil
 	})
 	if time.Since(began) < longestLook {
 		r.leaveShared()
 	}
-	return r
+	return r, nil
+}
+
+// afterListing is where a test has the actor change its mappings.
+var afterListing = func() {}
+
+// untracked reports whether a mapping is one to register.
+func (v *vma) untracked() bool { return v.Kind == Anonymous && !v.tracked && v.Flags&Droppable == 0 }
+
+func (w *sweep) hasUntrackedData() bool {
+	return slices.ContainsFunc(w.vmas, func(v vma) bool { return v.untracked() && v.hasPrivate })
+}
+
+// registerNew starts tracking the new anonymous mappings. It lists them again in a stop, since registering
+// a range that is out of date would split a newer mapping, which mremap then refuses.
+func (r *round) registerNew(throttle Throttle) error {
+	const spacesInStop = 64
+	var grown []*sweep
+	for i := range r.sweeps {
+		if r.sweeps[i].grown {
+			grown = append(grown, &r.sweeps[i])
+		}
+	}
+	for batch := range slices.Chunk(grown, spacesInStop) {
+		if err := throttle.Still(func() error { return parallel.Each(batch, 1, (*sweep).registerNew) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// registerNew never fails: what it misses counts as written in the pause.
+func (w *sweep) registerNew() error {
+	if w.id != 0 && spaceID(w.tid) != w.id { // The thread has ended, or has another program's mappings.
+		return nil
+	}
+	w.vmas, _ = listMappings(w.tid, false)
+	for _, run := range withGaps(w.vmas, (*vma).untracked) {
+		if w.register(run) != nil {
+			for _, v := range overlapping(w.vmas, run) {
+				_ = w.register(v.span())
+			}
+		}
+	}
+	return nil
 }
 
 // leaveShared protects the pages that relatives could borrow, and leaves them owed.
@@ -154,6 +213,9 @@ func (r *round) protectRest() {
 // run stages what is protected, and then protects and stages the other slices.
 func (r *round) run(ctx context.Context, throttle Throttle) error {
 	for {
+		if err := r.stageFilePages(ctx, throttle); err != nil {
+			return err
+		}
 		if err := throttle.Settle(); err != nil {
 			return err
 		}
@@ -162,7 +224,7 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 			w := &r.sweeps[i]
 			due := less(w.owed, w.shared)
 			w.saved, w.heat.copied = w.saved.Union(due), w.heat.copied.Union(due)
-			unread, err := r.copyPages(ctx, w.name, source{mem: w.mem, live: w.space}, due, throttle.AwaitTurn)
+			unread, err := r.copyPages(ctx, w.space, source{mem: w.mem, live: w.space}, due, throttle.AwaitTurn)
 			if errors.Is(err, errGone) {
 				w.doubted, w.owed, w.areas = w.doubted.Union(w.owed), nil, nil
 				return nil
@@ -180,20 +242,14 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 	}
 }
 
-// An area is a run of tracked mappings, either all anonymous or all of files.
-type area struct {
-	page.Range
-	files bool
-}
-
 // protectSlice protects the next written pages, which are then owed, and reports whether there were any.
 func (w *sweep) protectSlice() bool {
 	var pages []page.Range
 	for room := uint64(sliceSize); len(w.areas) > 0; w.areas = w.areas[1:] {
 		a := &w.areas[0]
-		found, err := matches(w.pagemap, a.Range, protectWritten(a.files, room))
+		found, err := matches(w.pagemap, *a, protectWritten(room))
 		if err != nil {
-			w.doubted = w.doubted.Union(page.Ranges{a.Range}) // any of it may have been protected
+			w.doubted = w.doubted.Union(page.Ranges{*a}) // any of it may have been protected
 		}
 		pages = append(pages, found...)
 		if found.Len() >= room {
@@ -207,43 +263,19 @@ func (w *sweep) protectSlice() bool {
 }
 
 // unprotected returns most of the pages that a pause would have to copy now.
-func (s *space) unprotected(areas []area) (pages page.Ranges) {
+func (s *space) unprotected(areas page.Ranges) (pages page.Ranges) {
 	q := query{inverted: isZero | isTracked, all: isPresent | isZero, any: isWritten | isTracked, report: isPresent}
 	for _, a := range areas {
-		if !a.files {
-			_ = scan(s.pagemap, a.Range, q, func(r region) { pages = pages.Append(r.Range) })
-		}
+		_ = scan(s.pagemap, a, q, func(r region) { pages = pages.Append(r.Range) })
 	}
 	return pages
 }
 
-// registerNew starts tracking the private mappings that are not tracked. What it
-// misses, because the actor is changing them, counts as written in the pause.
-func (s *space) registerNew(vmas []vma) (areas []area) {
-	// Registering turns off the kernel's fault-around, so leave alone a file that is only read.
-	wanted := func(v *vma) bool {
-		return v.Kind == Anonymous || v.Kind == PrivateFile && (v.Prot&unix.PROT_WRITE != 0 || v.hasPrivate)
-	}
-	isNew := func(v *vma) bool { return wanted(v) && !v.tracked && v.Flags&Droppable == 0 }
-	for _, r := range withGaps(vmas, isNew) {
-		if s.register(r) == nil {
-			continue
-		}
-		for _, v := range overlapping(vmas, r) {
-			_ = s.register(v.span()) // one of them has changed
-		}
-	}
-	for _, r := range withGaps(vmas, func(v *vma) bool { return v.Kind == Anonymous }) {
-		areas = append(areas, area{Range: r})
-	}
-	for _, r := range spansOf(vmas, func(v *vma) bool { return v.Kind == PrivateFile && v.hasPrivate }) {
-		areas = append(areas, area{r, true})
-	}
-	return areas
+func anonymousAreas(vmas []vma) page.Ranges {
+	return withGaps(vmas, func(v *vma) bool { return v.Kind == Anonymous })
 }
 
-// withGaps returns each run of mappings that pass keep, with the gaps in and
-// around it. Registering that much does not split a mapping that has just grown.
+// withGaps returns each run of mappings that pass keep, with the gaps in and around it, so that one call covers it.
 func withGaps(vmas []vma, keep func(*vma) bool) page.Ranges {
 	const lowest = 64 << 10 // the usual vm.mmap_min_addr
 	var out page.Ranges

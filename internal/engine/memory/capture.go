@@ -44,9 +44,8 @@ type part struct {
 	state AddressSpace
 	vmas  []vma
 
-	data   page.Ranges // the private pages that hold data at the cut
-	dirty  page.Ranges // those of them that must be saved
-	unsure page.Ranges // those of them that may turn out to have been discarded
+	data  page.Ranges // the private pages that hold data at the cut
+	dirty page.Ranges // those of them that must be saved
 	// Each dirty page is either borrowed, or its own to copy.
 	borrowed []page.Loan
 	own      page.Ranges
@@ -56,6 +55,8 @@ type part struct {
 	vanished page.Ranges // own pages that the kernel has taken from the twin, and perhaps not from the process
 	// unprotectedBytes is how much the next pause will copy too, unless Ahead comes between.
 	unprotectedBytes uint64
+	// changedFileBytes is how much has changed in private mappings of files.
+	changedFileBytes uint64
 }
 
 // Stats describes how a cut was held.
@@ -100,8 +101,9 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 			c.parts[i] = &part{space: s, stamp: now, state: AddressSpace{Space: s.name}}
 			return c.survey(c.parts[i], groups[i])
 		}),
-		c.lend,
 		c.findLoners,
+		eachPart(func(i int) error { return c.parts[i].compareFilePages() }),
+		c.lend,
 		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
 	)
 	c.long = t.isLong(c.estimate(c.inPause.Load()))
@@ -143,14 +145,13 @@ func (c *Pending) survey(pt *part, group []*tracee.Process) error {
 		pt.state.Pids = append(pt.state.Pids, member.NSPid)
 	}
 
-	var all, inFiles survey
+	var all survey
 	steps := []func() error{
 		func() error { return all.takeAll(pt.pagemap, divide(pt.saved), pt.uffd < 0) },
 		func() error {
 			return script.Steps(
 				func() error { return c.describe(pt, p) },
 				func() error { return c.nameFiles(pt) },
-				func() error { return inFiles.takeFiles(pt.pagemap, pt.changedFiles(), pt.uffd < 0) },
 			)
 		},
 	}
@@ -161,7 +162,7 @@ func (c *Pending) survey(pt *part, group []*tracee.Process) error {
 	if err := run(steps...); err != nil {
 		return err
 	}
-	pt.findDirty(&all, &inFiles)
+	pt.findDirty(&all)
 	return nil
 }
 
@@ -169,7 +170,7 @@ func (c *Pending) survey(pt *part, group []*tracee.Process) error {
 func (c *Pending) lend() error {
 	claims := make([]claim, len(c.parts))
 	for i, pt := range c.parts {
-		claims[i] = claim{pt.pagemap, less(pt.data, pt.unsure), less(pt.dirty, pt.unsure)}
+		claims[i] = claim{pt.pagemap, pt.data, pt.dirty}
 	}
 	for i, found := range findLoans(claims) {
 		pt := c.parts[i]
@@ -201,22 +202,7 @@ func (c *Pending) hold(pt *part, p *tracee.Process) error {
 	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: pt.alone && pt.twin == nil}, now); err != nil {
 		return err
 	}
-	if err := pt.checkCopied(pt.pagemap, now.Intersect(pt.lent)); err != nil {
-		return err
-	}
-	// Reading has brought the unsure pages in, which shows whose they are.
-	var discarded page.Ranges
-	for _, r := range pt.unsure {
-		found, err := matches(pt.pagemap, r, query{all: isFile, report: isFile})
-		if err != nil {
-			return err
-		}
-		discarded = append(discarded, found...)
-	}
-	if len(discarded) > 0 {
-		pt.data = pt.data.Subtract(discarded)
-	}
-	return nil
+	return pt.checkCopied(pt.pagemap, now.Intersect(pt.lent))
 }
 
 // list reads the mappings at the cut, into which any call in the process may put its scratch memory.
@@ -304,34 +290,30 @@ func (c *Pending) nameFile(pt *part, i int) (err error) {
 	return nil
 }
 
-// changedFiles returns the private mappings of files that may have pages of their own.
-func (pt *part) changedFiles() page.Ranges {
-	return spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile && v.hasPrivate })
-}
-
-// findDirty works out which pages hold data and which of them to copy.
-func (pt *part) findDirty(all, inFiles *survey) {
-	anonymous, files := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous }), pt.changedFiles()
-	owed := pt.owed.Union(pt.doubted)
-	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(owed))
-	pt.data = anonymous.Subtract(all.empty).Union(files.Subtract(inFiles.empty).Subtract(inFiles.unsure.Subtract(pt.unsure)))
-	written := slices.Concat(all.written.Intersect(anonymous), inFiles.written)
-	pt.unprotectedBytes = written.Len()
-	pt.dirty = page.Normalize(slices.Concat(written, pt.unsure, owed.Intersect(pt.data)))
+// findDirty works out which anonymous pages hold data and which of them to copy.
+func (pt *part) findDirty(all *survey) {
+	anonymous := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous })
+	written := all.written.Intersect(anonymous)
+	pt.data, pt.unprotectedBytes = anonymous.Subtract(all.empty), written.Len()
+	pt.dirty = written.Union(pt.owed.Union(pt.doubted).Intersect(pt.data))
 	pt.state.Guards = all.guards
 }
 
 // copy stages pages of a part from its process or its twin.
 func (c *Pending) copy(ctx context.Context, pt *part, from source, pages page.Ranges) error {
-	unread, err := c.tracker.copyPages(ctx, pt.name, from, pages, func() {})
-	if err != nil || len(unread) == 0 {
+	unread, err := c.tracker.copyPages(ctx, pt.space, from, pages, func() {})
+	if err != nil {
 		return err
 	}
-	if bad := unread.Subtract(pt.unsure); len(bad) > 0 {
-		return tracee.Unsupported("the page at %#x, which cannot be read", bad[0].Start)
+	return unreadable(unread)
+}
+
+// unreadable refuses a cut that could not read some pages.
+func unreadable(pages page.Ranges) error {
+	if len(pages) == 0 {
+		return nil
 	}
-	pt.data = pt.data.Subtract(unread) // discarded, and now beyond the end of the file
-	return nil
+	return tracee.Unsupported("the page at %#x, which cannot be read", pages[0].Start)
 }
 
 // MappedFiles returns each mapping of a file at the cut.
@@ -385,7 +367,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.attempts, t.hotCut = attempts{}, 0
+	t.attempts, t.hotCut, t.changedFileBytes = attempts{}, 0, 0
 	state.noteRoom(c.has, t.freed.shared)
 	t.room = c.has
 	c.numberLineages()
@@ -401,7 +383,8 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 			t.stage.Borrow(pt.name, loan)
 		}
 		pt.saved, pt.owed, pt.doubted = less(held, gone), pt.vanished, nil
-		t.recopied += int64(pt.unprotectedBytes)
+		t.recopied += int64(pt.unprotectedBytes + pt.changedFileBytes)
+		t.changedFileBytes += pt.changedFileBytes
 		t.leaveHotOpen(pt)
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()

@@ -25,7 +25,7 @@ func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // copyPages stages pages of a process, and returns those that could not be read, which
 // are staged as zeros. It calls turn before each batch.
-func (t *Tracker) copyPages(ctx context.Context, name string, from source, pages page.Ranges, turn func()) (page.Ranges, error) {
+func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages page.Ranges, turn func()) (page.Ranges, error) {
 	batchSize := uint64(smallBatch)
 	if pages.Len() >= largeCopy {
 		batchSize = largeBatch
@@ -39,10 +39,11 @@ func (t *Tracker) copyPages(ctx context.Context, name string, from source, pages
 		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
 			turn()
 			r := reader{source: from}
-			if err := t.stage.Fill(name, all[n-1], func(places []stage.Place) {
+			if err := t.stage.Fill(s.name, all[n-1], func(places []stage.Place) {
 				r.read(places)
 				for _, p := range places {
 					t.frames.note(p.Data, p.Offset)
+					s.filePages.note(p)
 				}
 			}); err != nil || r.err != nil {
 				next.Store(int64(len(all)))

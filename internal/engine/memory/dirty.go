@@ -17,7 +17,7 @@ func (t *Tracker) Dirty(pids []pidns.HostPID) (n uint64) {
 	for _, s := range t.spaces {
 		if s.uffd >= 0 && time.Since(began) < longestLook {
 			vmas, _ := listMappings(s.tid, false) // A process may end at any time.
-			n += s.heat.estimate(s.owed.Union(s.unprotected(s.registerNew(vmas))))
+			n += s.heat.estimate(s.owed.Union(s.unprotected(anonymousAreas(vmas))))
 		}
 	}
 	return n

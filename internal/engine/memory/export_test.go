@@ -48,3 +48,10 @@ func WithUnknownVDSO(t *testing.T) {
 	unknownForm = true
 	t.Cleanup(func() { unknownForm = false })
 }
+
+// AfterListing has a test that is not parallel run f in each round, once the running actor's mappings are listed.
+func AfterListing(t *testing.T, f func()) {
+	old := afterListing
+	afterListing = f
+	t.Cleanup(func() { afterListing = old })
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory/cow"
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
@@ -23,9 +24,10 @@ import (
 
 // A Site is what a restore works with.
 type Site struct {
-	Init   *tracee.Process
-	Opener *fileref.Opener
-	Source page.Source
+	Init    *tracee.Process
+	Opener  *fileref.Opener
+	Objects *shmem.Objects
+	Source  page.Source
 	// Forked says that the tree is a copy, in which memory under MADV_WIPEONFORK begins empty.
 	Forked bool
 	// Repeated says that the tree may have run on from this cut before.
@@ -196,8 +198,7 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) (bool,
 	}
 	for i, pages := range q.pages {
 		err := b.views[i].load(ctx, pages, func(p []byte, addr uint64) error {
-			_, err := parent.WriteAt(p, int64(addr))
-			return err
+			return eachMapped(b.carriers, p, addr, func(m *Mapping, p []byte, addr uint64) error { return b.write(parent, m, p, addr) })
 		})
 		if err != nil {
 			return false, fmt.Errorf("pages that pid %d passes on: %w", parent.NSPid, err)

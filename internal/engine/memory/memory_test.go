@@ -3,6 +3,7 @@ package memory_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -108,6 +109,10 @@ func answer(t *testing.T, a *enginetest.Actor, request string) {
 		cut, err := a.TryCut(engine.CutOptions{}, false)
 		check(t, err)
 		a.Stage.Changes(cut.Spaces)
+	case "abort":
+		if _, err := a.TryCut(engine.CutOptions{Stopped: func(time.Duration) error { return os.ErrInvalid }}, true); !errors.Is(err, os.ErrInvalid) {
+			t.Fatalf("the cut gives %v", err)
+		}
 	case "compare":
 		a.Hold()
 		compareWithStore(t, a)

@@ -42,6 +42,8 @@ type Throttle interface {
 	AwaitTurn()
 	// Settle returns once each thread has left the system call that it was in, or fails.
 	Settle() error
+	// Still runs f while the actor is stopped, and returns its error. It must be brief.
+	Still(f func() error) error
 }
 
 // A backlog is what is left to copy before a round.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sort"
 
 	"golang.org/x/sys/unix"
@@ -333,16 +334,14 @@ func (p *plan) mapOne(m *Mapping, fd int, exists bool) {
 	}
 }
 
-// fill loads the private pages, and leaves them tracked and protected.
+// fill loads the private pages, and leaves them tracked.
 func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error {
 	if err := s.takeUserfault(r.proc); err != nil {
 		return err
 	}
 	inFiles := s.saved.Intersect(spans(r.Mappings, func(m *Mapping) bool { return m.Kind == PrivateFile }))
-	trackable := spans(r.Mappings, func(m *Mapping) bool {
-		return m.Kind == Anonymous && m.Flags&Droppable == 0 || m.meets(inFiles)
-	})
-	if stray := s.saved.Subtract(trackable); len(stray) > 0 {
+	trackable := spans(r.Mappings, func(m *Mapping) bool { return m.Kind == Anonymous && m.Flags&Droppable == 0 })
+	if stray := s.saved.Subtract(trackable).Subtract(inFiles); len(stray) > 0 {
 		return fmt.Errorf("saved page at %#x is in no private mapping", stray[0].Start)
 	}
 	later, err := r.loader.take(r, s, content)
@@ -359,28 +358,53 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 		return err
 	}
 	wiped = wiped.Union(spans(r.Mappings, func(m *Mapping) bool { return r.Hollow && r.mayWait(m) }))
-	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) (err error) {
-		for len(p) > 0 {
-			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
-			n := min(uint64(len(p)), m.End-addr)
+	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) error {
+		return eachMapped(r.Mappings, p, addr, func(m *Mapping, p []byte, addr uint64) error {
 			if m.Kind == Anonymous {
-				err = s.uffd.copy(ctx, p[:n], addr)
-			} else {
-				_, err = r.proc.WriteAt(p[:n], int64(addr))
+				return s.uffd.copy(ctx, p, addr)
 			}
-			if err != nil {
-				return fmt.Errorf("fill %#x: %w", addr, err)
-			}
-			p, addr = p[n:], addr+n
-		}
-		return nil
+			return r.write(r.proc, m, p, addr)
+		})
 	})
 	for i := 0; i < len(r.Mappings) && err == nil; i++ {
-		if m := &r.Mappings[i]; m.meets(inFiles) || m.meets(r.inherited.pages) {
-			_, err = matches(s.pagemap, m.span(), protectWritten(m.Kind == PrivateFile, 0))
+		if m := &r.Mappings[i]; m.Kind == Anonymous && m.meets(r.inherited.pages) {
+			_, err = matches(s.pagemap, m.span(), protectWritten(0))
 		}
 	}
+	if err == nil {
+		s.filePages, err = digest(source{mem: s.mem, live: s}, inFiles)
+	}
 	return err
+}
+
+// eachMapped passes fill the part of the pages p at addr that lies in each of the mappings.
+func eachMapped(mappings []Mapping, p []byte, addr uint64, fill func(m *Mapping, p []byte, addr uint64) error) error {
+	for len(p) > 0 {
+		m := &mappings[sort.Search(len(mappings), func(i int) bool { return mappings[i].End > addr })]
+		n := min(uint64(len(p)), m.End-addr)
+		if err := fill(m, p[:n], addr); err != nil {
+			return fmt.Errorf("fill %#x: %w", addr, err)
+		}
+		p, addr = p[n:], addr+n
+	}
+	return nil
+}
+
+// write gives a process private pages in its mapping m, and leaves the shared memory under those as it was.
+func (site *Site) write(proc *tracee.Process, m *Mapping, p []byte, addr uint64) error {
+	const atOnce = 1 << 20 // So much is there twice for a moment.
+	for piece := range slices.Chunk(p, atOnce) {
+		if _, err := proc.WriteAt(piece, int64(addr)); err != nil {
+			return err
+		}
+		if object, offset := site.Opener.Shared(m.File), m.Offset+addr-m.Start; object != 0 {
+			if err := site.Objects.KeepHoles(object, page.Range{Start: offset, End: offset + uint64(len(piece))}); err != nil {
+				return err
+			}
+		}
+		addr += atOnce
+	}
+	return nil
 }
 
 // mayLock reports whether the process has locks on memory, and this host allows them all.

@@ -94,32 +94,24 @@ func matches(pagemap int, r page.Range, q query) (out page.Ranges, err error) {
 	return out, err
 }
 
-// protectWritten matches and protects the written pages that hold private data.
+// protectWritten matches and protects the written pages that hold data.
 // It leaves empty entries alone, so a large reservation gets no page tables.
-func protectWritten(files bool, limit uint64) query {
+func protectWritten(limit uint64) query {
 	skip := isZero | isGuard()
-	if files {
-		skip |= isFile
-	}
 	return query{inverted: skip, all: skip | isWritten, any: isPresent | isSwapped, report: isWritten, protect: true, limit: limit}
 }
 
-// A survey sorts the pages of a stopped address space. A private page that is
+// A survey sorts the pages of a stopped address space. An anonymous page that is
 // in none of its sets holds what it held when it was last protected.
 type survey struct {
 	written page.Ranges // hold private data that may be new
 	empty   page.Ranges // hold no private data
-	unsure  page.Ranges // protected, and either swapped out or discarded since
 	guards  page.Ranges
 }
 
-// take adds the pages of r to the survey. With files it tells a file's pages
-// from private ones. With fresh it trusts no protection.
-func (s *survey) take(pagemap int, r page.Range, files, fresh bool) error {
+// take adds the pages of r to the survey. With fresh it trusts no protection.
+func (s *survey) take(pagemap int, r page.Range, fresh bool) error {
 	q := query{inverted: isPresent | isTracked, any: isWritten | isPresent | isTracked | isGuard()}
-	if files {
-		q.any |= isFile
-	}
 	q.report = q.any | isSwapped | isZero
 	if fresh {
 		q.any = 0
@@ -128,31 +120,18 @@ func (s *survey) take(pagemap int, r page.Range, files, fresh bool) error {
 		switch is := match.is; {
 		case is&isGuard() != 0:
 			s.guards, s.empty = s.guards.Append(match.Range), s.empty.Append(match.Range)
-		case is&(isFile|isZero) != 0 || is&(isPresent|isSwapped) == 0:
+		case is&isZero != 0 || is&(isPresent|isSwapped) == 0:
 			s.empty = s.empty.Append(match.Range)
 		case is&isWritten != 0 || is&isTracked == 0 || fresh:
 			s.written = s.written.Append(match.Range)
-		case files:
-			// Discarding a protected page of a file mapping leaves a marker that looks like swap.
-			s.unsure = s.unsure.Append(match.Range)
 		}
 	})
-}
-
-// takeFiles surveys mappings of files.
-func (s *survey) takeFiles(pagemap int, files page.Ranges, fresh bool) error {
-	for _, r := range files {
-		if err := s.take(pagemap, r, true, fresh); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // takeAll surveys consecutive pieces at once. It counts a file's pages as private.
 func (s *survey) takeAll(pagemap int, pieces []page.Range, fresh bool) error {
 	found := make([]survey, len(pieces))
-	err := parallel.All(len(pieces), func(i int) error { return found[i].take(pagemap, pieces[i], false, fresh) })
+	err := parallel.All(len(pieces), func(i int) error { return found[i].take(pagemap, pieces[i], fresh) })
 	join := func(to *page.Ranges, more page.Ranges) {
 		if len(more) > 0 {
 			*to = append(to.Append(more[0]), more[1:]...)

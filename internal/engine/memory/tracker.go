@@ -2,7 +2,7 @@
 // private pages and what the kernel remembers about them.
 //
 // Each address space has one space in the stage, and a userfaultfd that
-// write-protects its pages without ever blocking the actor. One rule ties them
+// write-protects its anonymous pages without ever blocking the actor. One rule ties them
 // together: a private page that is protected holds what the last commit and the
 // stage have for it, unless the tracker lists it as owed. Pages are protected
 // only while the actor runs; a pause just reads. So a cut may fail at any step,
@@ -18,6 +18,8 @@
 // twin can help, the actor is slowed until copy-ahead has caught up.
 //
 // Regions that are rewritten between any two cuts are left unprotected, which spares the actor their faults.
+//
+// The private pages of file mappings are not protected, but compared by their hashes in each pause.
 //
 // Pages that relatives share are staged for one of them, and borrowed by the others.
 //
@@ -75,6 +77,8 @@ type Tracker struct {
 	allowance int64
 	// hotCut is about what the next cut will stage of the spaces that have open pages.
 	hotCut int64
+	// changedFileBytes is how much the last cut found changed in private mappings of files, which no round can foresee.
+	changedFileBytes uint64
 
 	// seen is from the last Ahead, and recopied is what pauses have copied since.
 	seen     cgroup.Resident
@@ -159,6 +163,8 @@ type space struct {
 	owed  page.Ranges // protected, but not staged since
 	// doubted may hold such pages too, among others that may be whole reservations.
 	doubted page.Ranges
+	// filePages are the private pages of file mappings at the last pause.
+	filePages digests
 
 	memo memo
 	heat heat
@@ -335,8 +341,8 @@ func (s *space) takeUserfault(p *tracee.Process) (err error) {
 	return err
 }
 
-// register starts tracking r with every page counted as written. A mapping that
-// mremap has moved may have brought protection along that says nothing about its new place.
+// register starts tracking r with every page counted as written. The process must be stopped: the kernel splits any
+// mapping at the edges of r. A mapping that mremap has moved may have brought protection along that says nothing about its new place.
 func (s *space) register(r page.Range) error {
 	if err := s.uffd.register(r); err != nil {
 		return err

@@ -44,6 +44,12 @@ type Stop struct {
 	AvoidsVDSO bool
 }
 
+// Still returns the plan with only those sleepers left alone that are not going to wake during the stop.
+func (s Stop) Still() Stop {
+	s.Sleepers = min(s.Sleepers, LeaveSheltered)
+	return s
+}
+
 // PlanBriefStop is for a stop that prepares the current attempt.
 func (c *Checkpoint) PlanBriefStop() Stop {
 	p := c.policy

@@ -182,7 +182,7 @@ func (a *archive) update(s *slot, fd int, size uint64) (read uint64, err error) 
 				return 0, fmt.Errorf("read: %w", err)
 			}
 			clear(content[n:])
-			p := piece{r, hash(content)}
+			p := piece{r, Hash(content)}
 			s.pieces = append(s.pieces, p)
 			i, found := slices.BinarySearchFunc(before, r.Start, func(p piece, start uint64) int { return cmp.Compare(p.Start, start) })
 			if found && before[i] == p {

@@ -1,7 +1,6 @@
 package shmem
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -13,18 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // MaxObjects is how many objects an actor may have. A cut holds a descriptor for each.
 const MaxObjects = 2048
-
-// Only some objects are mapped, so that no actor can use up the worker's addresses.
-const (
-	minView, maxView = 2 << 20, 16 << 30
-	maxViews         = 32
-)
 
 // A Set collects the objects of one cut.
 type Set struct {
@@ -44,50 +36,14 @@ type member struct {
 	fd  int // the worker's own, for reading
 	// attached is when a segment was last attached, in Unix seconds.
 	attached int64
+	// inode is from inodeAddress. Segments of different IPC namespaces can have one key.
+	inode uint64
 }
 
 // Begin starts a cut. The caller must close the set.
 func (t *Tracker) Begin() *Set {
 	t.archive.begin()
 	return &Set{tracker: t, byKey: map[key]ID{}}
-}
-
-// Ahead stages what has changed in the objects that the running processes hold,
-// so that the pause has little to copy. It is only a head start: what it misses,
-// Capture finds. A cut or Close must follow.
-func (t *Tracker) Ahead(ctx context.Context, pids []pidns.HostPID) error {
-	for _, m := range t.mirrors {
-		m.recent = false
-	}
-	if has, err := t.sandbox.Cgroup().Resident(); err == nil && has.Shared < minView {
-		return nil // Looking for so little would take longer than the pause needs to copy it.
-	}
-	s := t.Begin()
-	defer s.closeFiles()
-	for _, pid := range pids {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		s.addAllIn(fmt.Sprintf("/proc/%d/map_files/", pid))
-		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
-	}
-	if t.sandbox.Nests() {
-		s.addFiles(pids)
-	}
-	_ = s.update(nil, false) // an object may shrink under it; Capture repeats any lasting error
-	return ctx.Err()
-}
-
-// addAllIn adds the objects behind a directory of magic links that may change at any time.
-func (s *Set) addAllIn(dir string) {
-	links, _ := os.ReadDir(dir)
-	for _, link := range links {
-		var st unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, dir+link.Name(), unix.AT_STATX_DONT_SYNC, 0, &st)
-		if err == nil && OnDevice(unix.Mkdev(st.Dev_major, st.Dev_minor)) {
-			_, _ = s.AddLink(dir + link.Name())
-		}
-	}
 }
 
 // AddLink is like Add for a magic link of /proc.
@@ -134,7 +90,7 @@ func (s *Set) add(fd int, st *unix.Stat_t, k key, object Object) (_ ID, err erro
 	if len(s.members) == MaxObjects {
 		return 0, tracee.Unsupported("more than %d objects of shared memory", MaxObjects)
 	}
-	m := &member{key: k, Object: object}
+	m := &member{key: k, Object: object, inode: inodeAddress(fd)}
 	m.Size, m.Mode = uint64(st.Size), st.Mode&^unix.S_IFMT
 	m.UID, m.GID = s.tracker.inside(st.Uid), s.tracker.inside(st.Gid)
 	if m.fd, err = OpenToRead(fd); err != nil {
@@ -163,33 +119,28 @@ func (s *Set) Capture(writes *Writes) error {
 	if s.nested != nil { // It knows segments only by their ids.
 		writes = nil
 	}
-	if err := s.update(writes, true); err != nil {
+	if err := s.update(writes); err != nil {
 		return fmt.Errorf("shared memory: %w", err)
 	}
 	return nil
 }
 
-func (s *Set) update(writes *Writes, inPause bool) error {
+func (s *Set) update(writes *Writes) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	views := 0
 	for _, m := range s.members {
 		mirror := s.tracker.mirror(m.key)
 		m.Space = mirror.space
-		mapped := minView <= m.Size && m.Size <= maxView && views < maxViews
-		if mapped {
-			views++
-		}
 		suspects := page.All()
 		if m.Path != "" && rests(m.fd, m.key.address) && mirror.whole {
 			suspects = nil
-		} else if m.Path == "" && mirror.recent {
+		} else if m.Path == "" && mirror.recent && mirror.inode == m.inode {
 			suspects = writes.suspects(m)
 		}
 		s.hashed.Add(suspects.Intersect(page.Ranges{{End: m.Size}}).Len())
 		g.Go(func() error {
-			err := mirror.update(s.tracker.stage, m.fd, m.Size, mapped, suspects)
-			if mirror.recent, mirror.whole = err == nil, err == nil; m.Memfd != nil && inPause {
+			err := mirror.update(s.tracker.stage, m.fd, m.Size, suspects)
+			if mirror.recent, mirror.whole = false, err == nil; m.Memfd != nil {
 				m.Memfd.Reserved = reserved(m.fd, mirror.data)
 			}
 			return err
@@ -210,7 +161,6 @@ func (s *Set) Finish() (state *State, spaces []string) {
 	if state.Archive = s.tracker.archive.finish(); state.Archive != "" {
 		spaces = append(spaces, state.Archive)
 	}
-	s.Close()
 	for k := range s.tracker.mirrors {
 		if s.byKey[k] == 0 {
 			delete(s.tracker.mirrors, k)
@@ -219,14 +169,8 @@ func (s *Set) Finish() (state *State, spaces []string) {
 	return state, spaces
 }
 
-// Close lets go of the actor's objects. It may follow Finish. Unmapping large
-// objects takes a while, so call it after the pause.
+// Close lets go of the actor's objects. It must come before the actor runs again, and so before Finish.
 func (s *Set) Close() {
-	s.closeFiles()
-	s.tracker.Close()
-}
-
-func (s *Set) closeFiles() {
 	for _, m := range s.members {
 		if m.fd >= 0 {
 			unix.Close(m.fd)

@@ -77,7 +77,7 @@ func (a *archive) extract(ctx context.Context, batch []extraction, buf []byte, i
 	var fd inject.ResultOf
 	for i, e := range batch {
 		content := buf[i*pieceSize:][:e.Len()]
-		a.slots[e.ID].pieces = append(a.slots[e.ID].pieces, piece{e.Range, hash(content)})
+		a.slots[e.ID].pieces = append(a.slots[e.ID].pieces, piece{e.Range, Hash(content)})
 		if content = content[:min(e.End, e.Size)-e.Start]; i == 0 || batch[i-1].ID != e.ID {
 			fd = s.Add("open a file of a tmpfs", unix.SYS_OPEN, e.Path, unix.O_WRONLY)
 		}

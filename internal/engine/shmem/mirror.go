@@ -30,7 +30,8 @@ var (
 	buffers = sync.Pool{New: func() any { p := stage.Buffer(chunkSize); return &p }}
 )
 
-func hash(p []byte) xxh3.Uint128 { return xxh3.Hash128Seed(p, seed) }
+// Hash returns that of a page or more. Its seed is secret, so no actor can prepare a collision.
+func Hash(p []byte) xxh3.Uint128 { return xxh3.Hash128Seed(p, seed) }
 
 // A mirror describes a space, as the last commit and the stage have it together.
 // Because it knows content alone, it stays right even if its inode number is reused.
@@ -40,11 +41,9 @@ type mirror struct {
 	mu     sync.Mutex
 	chunks map[uint64]*hashes // by offset / chunkSize
 
-	// view maps a large object from Ahead to the end of the cut, so that the pause
-	// neither copies it nor takes page faults.
-	view []byte
-	// recent says that it has been updated since the last Ahead began.
+	// recent says that the last Ahead has read all of the object with that inode, and no pause has followed.
 	recent bool
+	inode  uint64
 	// whole says that its last update succeeded.
 	whole bool
 	// data are the pages that were no holes at the last update.
@@ -65,39 +64,28 @@ func (m *mirror) chunk(n uint64) *hashes {
 // loaded records pages that a restore has read from the space.
 func (m *mirror) loaded(p []byte, off uint64) {
 	for one := range slices.Chunk(p, page.Size) {
-		m.chunk(off / chunkSize)[off%chunkSize/page.Size] = hash(one)
+		m.chunk(off / chunkSize)[off%chunkSize/page.Size] = Hash(one)
 		off += page.Size
 	}
 }
 
-func (m *mirror) unmap() {
-	if m.view != nil {
-		_ = unix.Munmap(m.view) // cannot fail for a whole mapping
-		m.view = nil
-	}
-}
-
-// update stages the difference between the mirror and the object behind fd.
-// If the object changes meanwhile, the mirror still describes what was staged.
-// Of the pages that it knows, it looks only at the suspects.
-func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspects page.Ranges) error {
+// reclaim returns the pages that the stage no longer has, which then match nothing.
+func (m *mirror) reclaim(st *stage.Stage) page.Ranges {
 	lost := st.Reclaim(m.space)
 	for _, r := range lost {
 		for off := r.Start; off < r.End; off += page.Size {
 			m.chunk(off / chunkSize)[off%chunkSize/page.Size] = unknown
 		}
 	}
-	if size = page.Ceil(size); uint64(len(m.view)) != size || !mapped {
-		m.unmap()
-	}
-	if m.view == nil && mapped {
-		view, err := unix.Mmap(fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return fmt.Errorf("mmap: %w", err)
-		}
-		m.view = view
-	}
-	data, err := allocated(fd, size)
+	return lost
+}
+
+// update stages the difference between the mirror and the object behind fd.
+// If the object changes meanwhile, the mirror still describes what was staged.
+// Of the pages that it knows, it looks only at the suspects.
+func (m *mirror) update(st *stage.Stage, fd int, size uint64, suspects page.Ranges) error {
+	lost := m.reclaim(st)
+	data, err := allocated(fd, page.Ceil(size))
 	if err != nil {
 		return err
 	}
@@ -138,11 +126,11 @@ func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes
 	}()
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	source, err := m.read(fd, base, data[len(data)-1].End, *buf)
+	source, err := read(fd, base, data[len(data)-1].End, *buf)
 	if err != nil {
 		return err
 	}
-	// Changed pages gather at the front of the buffer, which may be the source too.
+	// Changed pages gather at the front of the buffer, which is the source too.
 	next, content := *known, (*buf)[:0]
 	var changed, gone page.Ranges
 	for i := range known {
@@ -153,9 +141,9 @@ func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes
 				gone = gone.Append(r)
 			}
 		case known[i] != (xxh3.Uint128{}) && known[i] != unknown && !suspects.Contains(r.Start):
-		case known[i] != hash(source[r.Start-base:r.End-base]):
+		case known[i] != Hash(source[r.Start-base:r.End-base]):
 			content = append(content, source[r.Start-base:r.End-base]...)
-			next[i], known[i] = hash(content[len(content)-page.Size:]), unknown
+			next[i], known[i] = Hash(content[len(content)-page.Size:]), unknown
 			changed = changed.Append(r)
 		}
 	}
@@ -172,11 +160,8 @@ func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes
 	return err
 }
 
-// read returns the object from start to end, in buf unless it is mapped.
-func (m *mirror) read(fd int, start, end uint64, buf []byte) ([]byte, error) {
-	if m.view != nil {
-		return m.view[start:end], nil
-	}
+// read returns the object from start to end, in buf. Unlike a mapping, it fills no hole.
+func read(fd int, start, end uint64, buf []byte) ([]byte, error) {
 	buf = buf[:end-start]
 	for rest := buf; len(rest) > 0; {
 		n, err := unix.Pread(fd, rest, int64(end)-int64(len(rest)))
@@ -205,7 +190,7 @@ func readTail(fd int, size uint64, buf []byte) error {
 	return nil
 }
 
-// allocated lists the pages that are not holes. Reading a hole through a mapping would fill it.
+// allocated lists the pages that are not holes.
 func allocated(fd int, size uint64) (page.Ranges, error) {
 	const leastPiece = 32 * chunkSize
 	piece := max(leastPiece, size/uint64(2*runtime.GOMAXPROCS(0))/chunkSize*chunkSize)

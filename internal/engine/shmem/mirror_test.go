@@ -28,7 +28,6 @@ func TestMirrorFollowsAnObject(t *testing.T) {
 		check(err)
 		defer unix.Close(fd)
 		m := newMirror("object")
-		defer m.unmap()
 
 		// Each page is absent, or filled with one byte.
 		object, saved, size := map[uint64]byte{}, map[uint64]byte{}, uint64(0)
@@ -60,7 +59,7 @@ func TestMirrorFollowsAnObject(t *testing.T) {
 				remove(object, page.All().Subtract(page.Ranges{{End: size}}))
 			},
 			"cut": func(t *rapid.T) {
-				check(m.update(st, fd, size, size > 0 && rapid.Bool().Draw(t, "mapped"), page.All()))
+				check(m.update(st, fd, size, page.All()))
 				change, p := st.Changes([]string{m.space})[0], make([]byte, page.Size)
 				remove(saved, change.Discarded)
 				for _, r := range change.Written {

@@ -20,17 +20,27 @@ type Objects struct {
 	state   *State
 	handles []int // O_PATH
 	created map[ID]int
+	byPath  map[string]ID
+	// filled has each object's pages that are no holes.
+	filled []page.Ranges
 }
 
 // Restore makes and fills the objects of state, by way of a sandbox's init, so
 // that they and their pages are the actor's. The next cut stages only what changes.
 // The caller must close the result.
 func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Process, src page.Source) (*Objects, error) {
-	o := &Objects{tracker: t, state: state, created: map[ID]int{}}
+	o := &Objects{tracker: t, state: state, created: map[ID]int{}, byPath: map[string]ID{}}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range state.Objects {
 		object := &state.Objects[i]
+		filled := src.Space(object.Space).Present()
+		if object.Memfd != nil {
+			filled = filled.Union(object.Memfd.Reserved)
+		} else if object.Path != "" {
+			o.byPath[object.Path] = ID(i + 1)
+		}
+		o.filled = append(o.filled, filled)
 		fd, m, err := o.create(init, object)
 		g.Go(func() error {
 			err := err
@@ -184,6 +194,36 @@ func (o *Objects) CreatedFD(id ID) int {
 		return fd
 	}
 	return -1
+}
+
+// At returns the file of a tmpfs that has a path, or zero.
+func (o *Objects) At(path string) ID { return o.byPath[path] }
+
+// KeepHoles empties the saved holes within r again. A write to a private mapping fills them, so the actor would need each such page twice.
+func (o *Objects) KeepHoles(id ID, r page.Range) error {
+	handle, err := o.PathFD(id)
+	if err != nil {
+		return err
+	}
+	holes := page.Ranges{r}.Subtract(o.filled[id-1])
+	if len(holes) == 0 {
+		return nil
+	}
+	fd, ok := o.created[id]
+	if !ok {
+		if fd, err = unix.Open(selfLink(handle), unix.O_WRONLY|unix.O_CLOEXEC, 0); errors.Is(err, unix.ETXTBSY) {
+			return nil // Nor could the actor have made holes in a program that it runs.
+		} else if err != nil {
+			return fmt.Errorf("open shared memory: %w", err)
+		}
+		defer unix.Close(fd)
+	}
+	for _, hole := range holes {
+		if err := unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.Len())); err != nil {
+			return fmt.Errorf("punch a hole: %w", err)
+		}
+	}
+	return nil
 }
 
 // Finish sets owners, modes and seals, and removes the segments that were

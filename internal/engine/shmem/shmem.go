@@ -6,6 +6,9 @@
 // instead: it keeps a hash of every saved page, and finds changes by hashing
 // the object again. That is right whoever wrote, and however. Only for the
 // moments between Ahead and the pause can it be told where to look: see [Writes].
+//
+// An object is open only while the actor is stopped. One that the actor frees while the worker
+// has it open would still count against the actor's memory, and against the size of its tmpfs.
 package shmem
 
 import (
@@ -76,6 +79,7 @@ type Tracker struct {
 	sandbox *sandbox.Sandbox
 	mirrors map[key]*mirror
 	archive archive
+	large   bool
 
 	// Namespaces has, during a restore, those that the actor has made.
 	Namespaces *nest.Restorer
@@ -85,14 +89,6 @@ type Tracker struct {
 func NewTracker(st *stage.Stage, sb *sandbox.Sandbox) *Tracker {
 	_, _ = leaseOffsets() // too slow for a pause
 	return &Tracker{stage: st, sandbox: sb, mirrors: map[key]*mirror{}, archive: archive{stage: st}}
-}
-
-// Close lets go of the objects that Ahead opened for a cut that did not follow.
-// The tracker stays usable.
-func (t *Tracker) Close() {
-	for _, m := range t.mirrors {
-		m.unmap()
-	}
 }
 
 func (t *Tracker) mirror(k key) *mirror {

@@ -83,20 +83,25 @@ func (f File) Large() bool { return f.Size > largeFile }
 
 // AddLarge tries to make an object of a file, which a restore finds empty at path. fd may be O_PATH. One that it does not take must be archived.
 func (s *Set) AddLarge(f File, fd int, path string) bool {
-	a := &s.tracker.archive
-	a.mu.Lock()
-	archived := a.slots[f.ID] != nil && a.slots[f.ID].Len() >= f.Size
-	a.mu.Unlock()
 	var st unix.Stat_t
-	if archived || !f.Large() || s.large.Add(1) > maxLargeFiles || unix.Fstat(fd, &st) != nil {
+	if !s.takesLarge(f) || unix.Fstat(fd, &st) != nil {
 		return false
 	}
 	_, err := s.add(fd, &st, key{address: inodeAddress(fd)}, Object{Path: path})
 	return err == nil
 }
 
+// takesLarge reports whether a file is to be an object of its own, and counts it.
+func (s *Set) takesLarge(f File) bool {
+	a := &s.tracker.archive
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	archived := a.slots[f.ID] != nil && a.slots[f.ID].Len() >= f.Size
+	return !archived && f.Large() && s.large.Add(1) <= maxLargeFiles
+}
+
 // addFiles adds those in the tmpfs mounts of running processes, as far as paths lead to them.
-func (s *Set) addFiles(pids []pidns.HostPID) {
+func (s *search) addFiles(pids []pidns.HostPID) {
 	seen, left := map[string]bool{}, mostAhead
 	for i, pid := range append([]pidns.HostPID{s.tracker.sandbox.Pid()}, pids...) {
 		namespace, _ := os.Readlink(hostproc.Path(pid, "ns/mnt")) // One that has gone has no mounts.
@@ -109,7 +114,7 @@ func (s *Set) addFiles(pids []pidns.HostPID) {
 		for _, m := range mounts {
 			if err == nil && m.FSType == "tmpfs" && !seen[m.MajorMinorVer+m.Root] {
 				seen[m.MajorMinorVer+m.Root] = true
-				s.addFilesIn(root, m.MountPoint, unix.RESOLVE_IN_ROOT, 0, &left)
+				s.addFilesIn(root, route{root.Name(), m.MountPoint}, m.MountPoint, unix.RESOLVE_IN_ROOT, 0, &left)
 			}
 		}
 		root.Close()
@@ -117,7 +122,7 @@ func (s *Set) addFiles(pids []pidns.HostPID) {
 }
 
 // addFilesIn looks at up to left entries, and counts those off.
-func (s *Set) addFilesIn(parent *os.File, name string, resolve uint64, depth int, left *int) {
+func (s *search) addFilesIn(parent *os.File, to route, name string, resolve uint64, depth int, left *int) {
 	how := unix.OpenHow{Flags: unix.O_DIRECTORY | unix.O_NOATIME | unix.O_CLOEXEC, Resolve: resolve | unix.RESOLVE_NO_SYMLINKS}
 	fd, err := unix.Openat2(int(parent.Fd()), name, &how)
 	if err != nil {
@@ -133,14 +138,14 @@ func (s *Set) addFilesIn(parent *os.File, name string, resolve uint64, depth int
 	watch := sync.OnceValue(func() FileID { return s.Watch(fd) })
 	for _, e := range entries {
 		if e.IsDir() {
-			s.addFilesIn(dir, e.Name(), unix.RESOLVE_NO_XDEV, depth+1, left)
+			s.addFilesIn(dir, to.child(e.Name()), e.Name(), unix.RESOLVE_NO_XDEV, depth+1, left)
 		} else if e.Type().IsRegular() {
-			s.addFile(fd, watch(), e.Name())
+			s.addFile(fd, to, watch(), e.Name())
 		}
 	}
 }
 
-func (s *Set) addFile(dir int, id FileID, name string) {
+func (s *search) addFile(dir int, to route, id FileID, name string) {
 	var st unix.Stat_t
 	file := func() File {
 		return File{ID: FileID{st.Dev, st.Ino}, Directory: id, Size: uint64(st.Size), Links: st.Nlink, Changed: st.Ctim}
@@ -155,7 +160,11 @@ func (s *Set) addFile(dir int, id FileID, name string) {
 		return
 	}
 	defer unix.Close(handle)
-	if unix.Fstat(handle, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size == 0 || s.AddLarge(file(), handle, name) {
+	if unix.Fstat(handle, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size == 0 {
+		return
+	}
+	if s.takesLarge(file()) {
+		s.note(handle, key{address: inodeAddress(handle)}, to.child(name))
 		return
 	}
 	if fd, err := OpenToRead(handle); err == nil {

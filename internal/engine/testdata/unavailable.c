@@ -10,6 +10,9 @@ int main(void) {
 	CHECK(shmget(IPC_PRIVATE, HUGE, SHM_HUGETLB | SHM_NORESERVE | 0600) < 0 && errno == ENOMEM);
 	CHECK(memfd_create("huge", MFD_HUGETLB) < 0 && errno == EINVAL);
 	CHECK(openpty(&master, &slave, 0, 0, 0) == 0 && ioctl(slave, TIOCSETD, &discipline) < 0 && errno == EINVAL);
+	uint64_t scan[12] = {sizeof scan};
+	int pagemap = open("/proc/self/pagemap", O_RDONLY);
+	CHECK(ioctl(pagemap, _IOWR('f', 16, scan), scan) < 0 && errno == ENOTTY && close(pagemap) == 0);
 	CHECK(syscall(SYS_arch_prctl, REQUEST, TILES) < 0 && errno == EINVAL);
 	CHECK(syscall(SYS_arch_prctl, TAG_ADDRESSES, 6) < 0 && errno == EINVAL);
 	CHECK(syscall(SYS_arch_prctl, SHADOW_STACK, 1) < 0 && errno == EINVAL);

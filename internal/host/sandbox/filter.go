@@ -123,6 +123,8 @@ func filter(c Config) program {
 		when(bpf.JumpEqual, []uint32{unix.SYS_IOCTL},
 			load(dataArgs+8),
 			when(bpf.JumpEqual, []uint32{unix.TIOCSETD}, answer(unix.EINVAL)),
+			// PAGEMAP_SCAN reads and sets the write protection by which cuts find changed pages.
+			when(bpf.JumpEqual, []uint32{pagemapScan}, answer(unix.ENOTTY)),
 			// The keys of encrypted directories would not be saved.
 			when(bpf.JumpEqual, []uint32{unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY}, answer(unix.EOPNOTSUPP)),
 			allow),
@@ -152,3 +154,6 @@ func filter(c Config) program {
 		allow,
 	)
 }
+
+// pagemapScan is the request of that name in linux/fs.h.
+const pagemapScan = 0xc0606610

@@ -2,6 +2,7 @@
 //
 //   cut      take a cut and commit it
 //   fail     take a cut whose upload fails
+//   abort    take a cut whose pause fails
 //   compare  take a cut, and compare what is saved with the memory itself
 //   move     take a cut, and restore it elsewhere
 //   fork     take a cut, and restore it as another actor
@@ -150,13 +151,93 @@ STORY(discard) {
 	memset(file + 3 * PAGE, 0, PAGE);
 	ask("cut");
 	ask("cut");
-	// Whole page tables go, and protected pages of a file leave markers.
+	// Whole page tables go.
 	CHECK(madvise(p + MIB, 14 * MIB, MADV_DONTNEED) == 0 && madvise(file, 2 * PAGE, MADV_DONTNEED) == 0);
 	CHECK(file[0] == 'f');
 	ask("move");
 	CHECK(all(p, MIB, 1) && all(p + MIB, 14 * MIB, 0) && all(p + 15 * MIB, MIB, 1));
 	CHECK(all(file, 2 * PAGE, 'f') && all(file + 2 * PAGE, PAGE, 'p') && all(file + 3 * PAGE, PAGE, 0));
 	CHECK(pwrite(fd, "gg", 2, PAGE - 1) == 2 && file[PAGE - 1] == 'g' && file[PAGE] == 'g');
+}
+
+static char *private_copy(int fd, size_t n) {
+	CHECK(ftruncate(fd, n) == 0);
+	return memset(map(n, RW, MAP_PRIVATE, fd), 'p', n);
+}
+
+extern char the_store[];
+static char *volatile storing;
+static int pagemap, caught;
+
+// The handler stands for a stop that comes when the store's fault has copied the file's page, and before the store.
+static void between_faults(int signal, siginfo_t *info, void *context) {
+	enum { PRESENT = 63, OF_FILE = 61, PROTECTED = 57 };
+	static int passed;
+	uint64_t entry;
+	if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] != (long)the_store) return;
+	CHECK(pread(pagemap, &entry, 8, (uint64_t)storing / PAGE * 8) == 8);
+	if (!(entry >> PRESENT & 1) || entry >> OF_FILE & 1 || (!(entry >> PROTECTED & 1) && ++passed < 100)) return;
+	CHECK(setitimer(ITIMER_REAL, &(struct itimerval){0}, 0) == 0);
+	ask("move");
+	CHECK(all(storing, PAGE, 0));
+	caught = 1;
+}
+
+STORY(rewritten_after_a_discard) {
+	char *p = private_copy(open("/tmp/file", O_RDWR | O_CREAT, 0600), 16 * MIB);
+	ask("cut");
+	ask("cut");
+	pagemap = open("/proc/self/pagemap", O_RDONLY);
+	CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = between_faults, .sa_flags = SA_SIGINFO}, 0) == 0);
+	CHECK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 100}, {0, 100}}, 0) == 0);
+	for (size_t at = 0; !caught; at = (at + PAGE) % (16 * MIB)) {
+		CHECK(madvise(storing = p + at, PAGE, MADV_DONTNEED) == 0);
+		asm volatile(".globl the_store\nthe_store: movb $1, (%0)" : : "r"(storing) : "memory");
+	}
+}
+
+STORY(holes_under_discarded_pages) {
+	int fd = memfd_create("guest", 0);
+	char *p = private_copy(fd, 48 * MIB);
+	struct stat st;
+	for (int failed = 0; failed < 2; failed++) {
+		memset(p, 'a' + failed, 48 * MIB);
+		ask(failed ? "fail" : "cut");
+		ask(failed ? "fail" : "cut");
+		CHECK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 48 * MIB) == 0 && madvise(p, 48 * MIB, MADV_DONTNEED) == 0);
+		ask("compare");
+		CHECK(fstat(fd, &st) == 0 && st.st_blocks == 0);
+	}
+}
+
+STORY(guard_over_a_files_page) {
+	enum { GUARD_INSTALL = 102 };
+	char *p = private_copy(open("/tmp/file", O_RDWR | O_CREAT, 0600), 8 * MIB);
+	ask("cut");
+	CHECK(madvise(p, PAGE, GUARD_INSTALL) == 0 || errno == EINVAL);
+	ask("move");
+	CHECK(all(p + PAGE, 8 * MIB - PAGE, 'p'));
+}
+
+// A pause that is given up leaves its pages owed, and the next cut stages those ahead.
+STORY(pages_of_a_file_after_a_failed_pause) {
+	int fd = memfd_create("guest", 0);
+	char *p = private_copy(fd, 48 * MIB);
+	struct stat st;
+	ask("cut");
+	memset(p, 'q', 48 * MIB);
+	ask("abort");
+	CHECK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 48 * MIB) == 0 && madvise(p, MIB, MADV_DONTNEED) == 0);
+	memset(p + MIB, 'p', MIB);
+	memset(mmap(p + 2 * MIB, MIB, RW, ANON | MAP_FIXED, -1, 0), 'r', MIB);
+	ask("compare");
+	CHECK(fstat(fd, &st) == 0 && st.st_blocks == 0);
+	p[5 * MIB] = 's';
+	ask("small");
+	ask("move");
+	p[6 * MIB] = 't';
+	ask("small");
+	ask("compare");
 }
 
 // On a host with swap, these pages go there.
