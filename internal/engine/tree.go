@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/policy"
@@ -269,6 +270,7 @@ func (t *Tree) stop(ctx context.Context, tid pidns.HostPID, options tracee.Optio
 func (t *Tree) describe(options tracee.Options) tracee.Options {
 	monotonic, _ := t.config.Sandbox.Clocks()
 	options.ClockOffset, options.Filters = monotonic-hostproc.Monotonic(), t.filters
+	options.Barred = landlock.ForbidsTracing
 	return options
 }
 

@@ -2,6 +2,7 @@ package hostproc
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/stet-run/stet/internal/base/pidns"
 )
@@ -42,4 +43,22 @@ func parseIDs(ids []byte) (outer pidns.ActorPID, inner Inner, depth int) {
 		level++
 	}
 	return outer, inner, depth
+}
+
+// Unmapped stands for an id that has no mapping in a user namespace.
+const Unmapped = ^uint32(0)
+
+// InnerIDs returns what the host's ids are in a thread's user namespace. file is "uid_map" or "gid_map".
+func InnerIDs(tid pidns.HostPID, file string, ids IDs) (IDs, error) {
+	extents, err := ReadFile(Path(tid, file))
+	inner := func(id uint32) uint32 {
+		for line := range bytes.Lines(extents) {
+			var first, outer, count uint32
+			if _, err := fmt.Sscan(string(line), &first, &outer, &count); err == nil && id-outer < count {
+				return first + id - outer
+			}
+		}
+		return Unmapped
+	}
+	return IDs{Real: inner(ids.Real), Effective: inner(ids.Effective), Saved: inner(ids.Saved), Files: inner(ids.Files)}, err
 }

@@ -145,3 +145,23 @@ func ForbidsMounts(tid pidns.HostPID) bool {
 	domain := r.Struct(domainStruct(), address)
 	return slices.ContainsFunc(readLayers(&r, domain, int(domain.Number("num_layers"))), func(l rawRuleset) bool { return l.handled.Files != 0 }) || r.Err != nil
 }
+
+// ForbidsTracing reports whether a debugger has a domain that a thread's does not descend from.
+func ForbidsTracing(debugger, thread pidns.HostPID) bool {
+	l, unavailable := loadLayout()
+	if unavailable != nil {
+		return false
+	}
+	var r kernel.Reader
+	nodeOf := func(tid pidns.HostPID) uint64 {
+		if domain := l.domainOf(&r, r.FindTask(tid)); domain != 0 {
+			return r.Field(domainStruct(), domain, "hierarchy")
+		}
+		return 0
+	}
+	own, node := nodeOf(debugger), nodeOf(thread)
+	for node != own && node != 0 {
+		node = r.Field("landlock_hierarchy", node, "parent")
+	}
+	return node != own && r.Err == nil // The caller's next step tells of a thread that has gone.
+}

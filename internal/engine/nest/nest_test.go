@@ -53,3 +53,10 @@ func TestLandlock(t *testing.T) {
 	}
 	run(t, "landlock", "rules", "family", "nested", "inspector")
 }
+
+func TestDebuggers(t *testing.T) {
+	if err := engine.CanLandlock(); err != nil {
+		t.Skip(err)
+	}
+	run(t, "debuggers", "landlocked", "entered", "no_signals", "idle_register", "other_user")
+}

@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -39,7 +40,7 @@ type Debugging struct {
 	Resume int `cbor:",omitempty"`
 	// Stranger says that the debugger could not attach to it as they are.
 	Stranger bool `cbor:",omitempty"`
-	// Watchpoints are the debug registers, if any is enabled.
+	// Watchpoints are the debug registers, if any has been set.
 	Watchpoints map[int]uint64 `cbor:",omitempty"`
 }
 
@@ -234,7 +235,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	if d.Resume != 0 {
 		restart.UndoInterruption(&l.Regs)
 	}
-	if control&0xff != 0 {
+	if control&0xff != 0 || slices.ContainsFunc(task.Bytes("thread.ptrace_bps"), func(b byte) bool { return b != 0 }) {
 		d.Watchpoints = map[int]uint64{}
 		for _, n := range watchRegisters {
 			value := make([]byte, 8)

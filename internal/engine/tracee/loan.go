@@ -104,6 +104,9 @@ func (l *loan) giveBack() (err error) {
 	if err == nil && l.state == stopped {
 		err = l.do(l.leaveParked)
 	}
+	if err == nil && d.Stop == AtSignal && le.Uint32(d.Info) >= firstRealTime {
+		err = l.queueRealTime(unix.Signal(le.Uint32(d.Info)))
+	}
 	if err != nil {
 		return err
 	}
@@ -129,6 +132,22 @@ func (l *loan) giveBack() (err error) {
 		return err
 	}
 	return l.checkHidden(guise.mixed)
+}
+
+// firstRealTime is the kernel's SIGRTMIN.
+const firstRealTime = 32
+
+// queueRealTime sends the parked thread the signal at which it is to stop. The program may have reached its limit on queued
+// signals, which binds only those for one thread. No other thread of its process runs, and so none takes the signal.
+func (l *loan) queueRealTime(sig unix.Signal) error {
+	status, err := hostproc.ReadStatus(l.Tid)
+	if err == nil {
+		err = unix.Tgkill(int(status.Tgid), int(l.Tid), sig)
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		return unix.Kill(int(l.Tid), sig)
+	}
+	return err
 }
 
 // leaveParked lets the thread go into its loop. It runs on its tracer.
@@ -177,10 +196,11 @@ func (l *loan) leadToStop() (calls []inject.Call) {
 		calls = nil
 	case stop == AtSignal:
 		sig := le.Uint32(d.Info)
-		calls = []inject.Call{
-			l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1)))), inject.NewCall(unix.SYS_TKILL, l.id(), sig),
-			l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT), l.request(unix.PTRACE_SETSIGINFO, 0, d.Info),
+		calls = []inject.Call{l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1))))}
+		if sig < firstRealTime {
+			calls = append(calls, inject.NewCall(unix.SYS_TKILL, l.id(), sig))
 		}
+		calls = slices.Concat(calls, next(unix.PTRACE_CONT), []inject.Call{l.request(unix.PTRACE_SETSIGINFO, 0, d.Info)})
 	}
 	return append(calls, from(regs))
 }

@@ -113,8 +113,8 @@ func (s *stopper) seizeSome(tr *tracer, tids []pidns.HostPID, descend bool) (boo
 			s.setState(ended, t)
 			tr.threads = append(tr.threads, &Thread{Tid: t.Tid, tracer: tr, state: undead}) // The tracer's end frees it.
 			err = cmp.Or(err, fmt.Errorf("a thread's id was reused: %w", obstacle.Busy))
-		} else {
-			tr.threads, interrupts = append(tr.threads, t), append(interrupts, t.order(unix.PTRACE_INTERRUPT, 0))
+		} else if tr.threads = append(tr.threads, t); !t.spared() {
+			interrupts = append(interrupts, t.order(unix.PTRACE_INTERRUPT, 0))
 		}
 	}
 	_ = tr.ask(interrupts...) // The poll notices one that is gone.
@@ -230,7 +230,7 @@ func (tr *tracer) gather() error {
 	for _, t := range tr.threads {
 		if t.state == running {
 			if t.waited && (t.nudged == nil || t.nudged.until.IsZero()) { // An exec or a signal's delivery may have used up the interrupt.
-				_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
+				t.interruptAgain()
 			}
 			t.waited = true
 			late = append(late, t)
@@ -294,7 +294,8 @@ func (t *Thread) sighted(wait, regs ptrace.Operation) (ptrace.Event, error) {
 
 // caught counts the thread as stopped, unless it must run on for a moment.
 func (t *Thread) caught(e ptrace.Event) error {
-	if sig := e.Signal(); sig != 0 {
+	sig := e.Signal()
+	if t.doomed = dumpsCore(t.Tid, sig); sig != 0 {
 		// Let it take the signal. It stops again before the handler's first instruction.
 		return unlessGone(errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), t.ptrace(unix.PTRACE_CONT, uintptr(sig))))
 	}

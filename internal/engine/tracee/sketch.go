@@ -20,6 +20,7 @@ type sketch struct {
 	proxy, user uint64                        // See [Thread.Namespaces].
 	shares      [hostproc.Handlers + 1]uint64 // The address of each resource.
 	childless   bool
+	killed      bool // A signal has begun to end it.
 	reaper      bool // Its process has waited for a child before.
 	// quirky says that it is under job control, dispatches its own calls or is the child of a vfork.
 	quirky bool
@@ -69,10 +70,10 @@ type taskView struct {
 	table  *kernel.Query
 	nested innerQuery
 
-	homeNamespace, slots kernel.Column
+	homeNamespace, homeFlags, slots kernel.Column
 
 	ids, tracing, levels, inner, namespace, counts, signals, caps kernel.Column // Of a sketch.
-	shares, children, timerList, timers, alarm, quirks            kernel.Column
+	shares, children, timerList, timers, alarm, quirks, flags     kernel.Column
 	stack, segments, masks, rseq                                  kernel.Column // Of a sleep.
 	childrenAt, timerListAt                                       uint64
 }
@@ -81,6 +82,7 @@ type taskView struct {
 var tasks = sync.OnceValue(func() *taskView {
 	v := &taskView{pulse: newPulseQuery(), home: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery(), nested: newInnerQuery()}
 	v.homeNamespace = v.home.Add("thread_pid.level", "thread_pid.numbers.1.ns")
+	v.homeFlags, v.flags = v.home.Add("flags"), v.sketch.Add("flags")
 	v.table = kernel.NewQuery("task_struct")
 	v.slots = v.table.Add("files.fdt.fd", "files.fdt.max_fds")
 	q := v.sketch
@@ -151,7 +153,7 @@ func sketchOf(tid pidns.HostPID, address uint64) *sketch {
 	for r := hostproc.AddressSpace; r <= hostproc.Handlers; r++ {
 		k.shares[r] = row.Word(v.shares, int(r-hostproc.AddressSpace))
 	}
-	k.reaper = row.Word(v.children, 1) != 0
+	k.reaper, k.killed = row.Word(v.children, 1) != 0, p.state != zombie && row.Number(v.flags)&killedBySignal != 0
 	set := func(b byte) bool { return b != 0 }
 	first := row.Word(v.timerList, 1) // An empty list_head points at itself.
 	k.timers = first != 0 && first != row.Number(v.timerList)+v.timerListAt || slices.ContainsFunc(row.Bytes(v.timers), set)

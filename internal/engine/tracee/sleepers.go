@@ -51,6 +51,8 @@ const (
 type Roster struct {
 	threads   map[pidns.HostPID]*sighting
 	processes int
+	// lingersSince is the time of the first of the stops in a row that have found a lingering close, or zero.
+	lingersSince time.Time
 }
 
 // A sighting is a thread as it was shortly before a stop.

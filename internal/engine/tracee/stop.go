@@ -40,6 +40,8 @@ type Options struct {
 	ClockOffset time.Duration
 	// Filters is the number of seccomp filters that are not the programs' own.
 	Filters int
+	// Barred, if set, reports whether a security module keeps a debugger from attaching to a thread.
+	Barred func(debugger, thread pidns.HostPID) bool
 	// Late lists processes that run on for Grace after the others have stopped, so that
 	// they can finish what the others have asked of them.
 	Late  []pidns.HostPID
@@ -131,12 +133,15 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 		return nil, err
 	}
 	tids, err := s.awaitTardy(tids)
-	var executing []pidns.HostPID
+	var awaited []pidns.HostPID
 	if err == nil {
-		executing, err = s.observe(tids)
+		awaited, err = s.observe(tids)
 	}
 	if err == nil {
-		err = s.awaitExecs(executing)
+		err = s.awaitUninterruptible(slices.Clone(awaited))
+	}
+	if err == nil {
+		err = s.awaitExecs(awaited)
 	}
 	if err == nil {
 		err = s.leadOut(tids)
@@ -162,8 +167,8 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 	return s.Group, nil
 }
 
-// observe notes the naps of the threads while they run, and returns those that seem to be in an exec.
-func (s *stopper) observe(tids []pidns.HostPID) (executing []pidns.HostPID, err error) {
+// observe notes the naps of the threads while they run, and returns those that seem to be in an exec or a close.
+func (s *stopper) observe(tids []pidns.HostPID) (awaited []pidns.HostPID, err error) {
 	if s.depths == nil { // One thread is stopped for its alarm, and so has a tag, or is init.
 		s.naps = map[pidns.HostPID]restart.Nap{tids[0]: restart.ObserveRemainder(tids[0])}
 		return nil, nil
@@ -493,7 +498,7 @@ func (s *stopper) giveUp() {
 			held := false
 			for _, t := range tr.threads {
 				if t.state == running {
-					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
+					t.interruptAgain()
 					_ = t.catch()
 				}
 				if t.state == stopped && t.Process == nil && order.holds(t, b.Elapsed() > min(s.options.Limit, stragglerPatience)) {
@@ -510,7 +515,7 @@ func (s *stopper) giveUp() {
 					order.left(t)
 				}
 			}
-			expected := held || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
+			expected := held || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && !t.spared() && worthWaiting(t.Tid) })
 			if !expected || b.Elapsed() > stragglerLimit || b.Elapsed() > stragglerPatience && s.ctx.Err() != nil {
 				return nil
 			}

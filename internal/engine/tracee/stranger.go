@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -25,25 +26,39 @@ type disguise struct {
 	mixed   *mixture
 }
 
-// A mixture is a thread's ids, as the actor numbers them, if the real, effective and saved ones differ.
+// An identity is a thread's user and group ids.
+type identity struct{ uids, gids hostproc.IDs }
+
+// identityOf returns a thread's, as the host and its own user namespace number them.
+func identityOf(tid pidns.HostPID) (outer, inner identity, err error) {
+	var errs [3]error
+	outer.uids, outer.gids, errs[0] = hostproc.ReadIDs(tid)
+	inner.uids, errs[1] = hostproc.InnerIDs(tid, "uid_map", outer.uids)
+	inner.gids, errs[2] = hostproc.InnerIDs(tid, "gid_map", outer.gids)
+	return outer, inner, errors.Join(errs[:]...)
+}
+
+// mapped reports whether a call could name each of the ids.
+func (i identity) mapped() bool {
+	u, g := i.uids, i.gids
+	return max(u.Real, u.Effective, u.Saved, u.Files, g.Real, g.Effective, g.Saved, g.Files) != hostproc.Unmapped
+}
+
+// A mixture is a thread's ids, as its user namespace numbers them, if the real, effective and saved ones differ.
 type mixture struct {
-	uids, gids hostproc.IDs
-	root       uint32 // The host's id for its 0.
-	status     hostproc.Status
+	identity
+	outer  identity // As the host numbers them.
+	status hostproc.Status
 	// A change of ids resets these.
 	dumpable, parentDeath uint64
 }
 
 // commonID returns the id that all three can become. Root's keeps the capabilities.
-func commonID(i hostproc.IDs, root uint32) uint32 {
-	if i.Effective == root || i.Saved == root {
-		return root
+func commonID(i hostproc.IDs) uint32 {
+	if i.Effective == 0 || i.Saved == 0 {
+		return 0
 	}
 	return i.Real
-}
-
-func insideIDs(i hostproc.IDs, root uint32) hostproc.IDs {
-	return hostproc.IDs{Real: i.Real - root, Effective: i.Effective - root, Saved: i.Saved - root, Files: i.Files - root}
 }
 
 // An ownCall is one that the thread makes itself: its number and arguments.
@@ -80,7 +95,7 @@ func (l *loan) revealing(d disguise) (revealing, hiding []ownCall) {
 		}
 		return c
 	}
-	u, g, uid, gid := m.uids, m.gids, commonID(m.uids, 0), commonID(m.gids, 0)
+	u, g, uid, gid := m.uids, m.gids, commonID(m.uids), commonID(m.gids)
 	// A change of the effective user, or of the one for files, may change the effective capabilities.
 	return []ownCall{raise, set(unix.SYS_SETRESGID, gid, gid, gid), set(unix.SYS_SETRESUID, uid, uid, uid), raise, dumpable(1)},
 		[]ownCall{
@@ -107,7 +122,18 @@ func (l *loan) isStranger() (bool, error) {
 
 // findDisguise returns one that it has tried on, or refuses the thread.
 func (l *loan) findDisguise() (d disguise, err error) {
-	if d, err = l.swapIDs(); err != nil {
+	beside, capable, err := l.privilege()
+	switch barred := l.tracer.group.options.Barred; {
+	case err != nil:
+	case barred != nil && barred(l.debugger.Tid, l.Tid):
+		err = Unsupported("it outside the Landlock domain that its debugger has entered")
+	case capable: // Its ids do not matter.
+	case beside:
+		d, err = l.swapIDs()
+	default:
+		err = Unsupported("it in a user namespace over which its debugger has no rights")
+	}
+	if err != nil {
 		return d, err
 	}
 	results, err := l.debugger.Batch(slices.Concat(d.on, []inject.Call{l.access(), inject.NewCall(unix.SYS_TKILL, l.id(), 0)}, d.off))
@@ -133,41 +159,57 @@ func (l *loan) findDisguise() (d disguise, err error) {
 	return d, nil
 }
 
+// privilege reports whether the debugger is in the thread's user namespace, and whether it has CAP_SYS_PTRACE over that.
+func (l *loan) privilege() (beside, capable bool, _ error) {
+	var r kernel.Reader
+	own := r.Task(l.debugger.Tid, 0).Follow("cred", "cred")
+	home, users := own.Number("user_ns"), r.Field("cred", r.Task(l.Tid, 0).Number("real_cred"), "user_ns")
+	for beside = users == home; users != home && users != 0; {
+		parent := r.Field("user_namespace", users, "parent")
+		capable = parent == home && r.Field("user_namespace", users, "owner") == own.Number("euid")
+		users = parent
+	}
+	capable = capable || users == home && own.Number("cap_effective")&(1<<unix.CAP_SYS_PTRACE) != 0
+	if r.Err != nil {
+		return false, false, hostproc.ErrGone
+	}
+	return beside, capable, nil
+}
+
 // swapIDs returns a disguise with the calls that give the debugger the thread's ids as its real ones, and those that undo them.
+// Both must be in one user namespace.
 func (l *loan) swapIDs() (d disguise, err error) {
 	const keep, setUID, setGID = -1, 1 << unix.CAP_SETUID, 1 << unix.CAP_SETGID
-	uids, gids, errIDs := hostproc.ReadIDs(l.Tid)
-	ownUIDs, ownGIDs, errOwnIDs := hostproc.ReadIDs(l.debugger.Tid)
+	outer, ids, errIDs := identityOf(l.Tid)
+	ownOuter, ownIDs, errOwnIDs := identityOf(l.debugger.Tid)
 	status, errStatus := hostproc.ReadStatus(l.Tid)
 	own, errOwn := hostproc.ReadStatus(l.debugger.Tid)
-	euid, err := l.debugger.Call(unix.SYS_GETEUID)
-	if err = errors.Join(errIDs, errOwnIDs, errStatus, errOwn, err); err != nil {
+	if err = errors.Join(errIDs, errOwnIDs, errStatus, errOwn); err != nil {
 		return d, err
 	}
-	root := ownUIDs.Effective - uint32(euid)
-	if !uids.Uniform() || !gids.Uniform() {
+	if !outer.uids.Uniform() || !outer.gids.Uniform() {
 		var r kernel.Reader
-		d.mixed = &mixture{uids: insideIDs(uids, root), gids: insideIDs(gids, root), root: root, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
+		d.mixed = &mixture{identity: ids, outer: outer, status: status, parentDeath: r.Task(l.Tid, 0).Number("pdeath_signal")}
 		if r.Err != nil {
 			return d, hostproc.ErrGone
 		}
 	}
-	uid, gid := commonID(uids, root), commonID(gids, root)
-	switch {
-	case d.mixed != nil && status.CapPermitted&(setUID|setGID) != setUID|setGID:
+	uid, gid, mapped := commonID(ids.uids), commonID(ids.gids), ids.mapped() && ownIDs.mapped()
+	switch u, g := ownIDs.uids, ownIDs.gids; {
+	case d.mixed != nil && (status.CapPermitted&(setUID|setGID) != setUID|setGID || !mapped):
 		return d, Unsupported("it while its real, effective and saved ids differ, and it could not set them again")
 	case status.CapPermitted&^own.CapPermitted != 0:
 		return d, Unsupported("it with a capability that the debugger lacks")
-	case uid == ownUIDs.Real && gid == ownGIDs.Real:
+	case mapped && uid == u.Real && gid == g.Real, !mapped && outer.uids.Real == ownOuter.uids.Real && outer.gids.Real == ownOuter.gids.Real:
 		return d, nil
 	// Any change of ids also sets those for files, and a user's could cost it its capabilities.
-	case euid != 0 || own.CapEffective&(setUID|setGID) != setUID|setGID || ownUIDs.Files != ownUIDs.Effective || ownGIDs.Files != ownGIDs.Effective:
+	case !mapped || u.Effective != 0 || own.CapEffective&(setUID|setGID) != setUID|setGID || u.Files != u.Effective || g.Files != g.Effective:
 		return d, Unsupported("it under ids that the debugger cannot take on")
 	}
 	become := func(uid, gid uint32) []inject.Call {
-		return []inject.Call{inject.NewCall(unix.SYS_SETRESUID, uid-root, keep, keep), inject.NewCall(unix.SYS_SETRESGID, gid-root, keep, keep)}
+		return []inject.Call{inject.NewCall(unix.SYS_SETRESUID, uid, keep, keep), inject.NewCall(unix.SYS_SETRESGID, gid, keep, keep)}
 	}
-	d.on, d.off = become(uid, gid), become(ownUIDs.Real, ownGIDs.Real)
+	d.on, d.off = become(uid, gid), become(ownIDs.uids.Real, ownIDs.gids.Real)
 	return d, nil
 }
 
@@ -191,7 +233,7 @@ func (l *loan) reveal(d disguise) error {
 func (l *loan) checkHidden(m *mixture) error {
 	user, group, errIDs := hostproc.ReadIDs(l.Tid)
 	status, err := hostproc.ReadStatus(l.Tid)
-	if err = errors.Join(err, errIDs); err == nil && (insideIDs(user, m.root) != m.uids || insideIDs(group, m.root) != m.gids || status.CapEffective != m.status.CapEffective) {
+	if err = errors.Join(err, errIDs); err == nil && (identity{user, group} != m.outer || status.CapEffective != m.status.CapEffective) {
 		return errors.New("it has not got its credentials back")
 	}
 	return err

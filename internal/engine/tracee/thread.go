@@ -54,6 +54,7 @@ type Thread struct {
 	caughtAt   uint64      // Its instruction pointer when it stopped.
 	jobStop    unix.Signal // The Signal of the job control stop that it last reported.
 	waited     bool        // The stop has waited a round for it.
+	doomed     bool        // It has been let go with a signal that dumps core.
 	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
 	nudged     *nudge      // Nil unless it was caught inside the vDSO.
 	jobMoved   bool        // That has changed since the tree stopped.

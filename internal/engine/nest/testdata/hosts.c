@@ -71,11 +71,9 @@ static void covered(void) {
 }
 
 static void ruled(void) {
-	enum { READ_DIR = 1 << 3 };
-	int set = syscall(SYS_landlock_create_ruleset, (uint64_t[]){READ_DIR}, 8, 0);
-	for (const char **name = (const char *[]){"", "/sub", NULL}; *name; name++)
-		CHECK(!syscall(SYS_landlock_add_rule, set, 1, (uint64_t[]){READ_DIR, open(at(*name), O_PATH)}, 0));
-	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !syscall(SYS_landlock_restrict_self, set, 0));
+	int set = ruleset(READ_DIR, 0, 0);
+	allow(set, top, READ_DIR), allow(set, at("/sub"), READ_DIR);
+	restrict_to(set);
 	await_next_host();
 	FAILS(open("/usr", O_RDONLY), EACCES);
 }

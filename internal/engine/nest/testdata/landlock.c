@@ -1,21 +1,6 @@
 // Landlock's domains and rulesets.
 #include "sandbox.h"
 
-enum { WRITE = 1 << 1, READ = 1 << 2, TRUNCATE = 1 << 14, BIND = 1, SIGNALS = 2 };
-
-static int ruleset(uint64_t files, uint64_t network, uint64_t scopes) {
-	int fd = syscall(SYS_landlock_create_ruleset, (uint64_t[]){files, network, scopes}, 24, 0);
-	CHECK(fd >= 0);
-	return fd;
-}
-
-static void allow(int set, const char *path, uint64_t rights) {
-	int fd = open(path, O_PATH);
-	CHECK(!syscall(SYS_landlock_add_rule, set, 1, (uint64_t[]){rights, fd}, 0) && !close(fd));
-}
-
-static void restrict_to(int set) { CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !syscall(SYS_landlock_restrict_self, set, 0) && !close(set)); }
-
 static int bind_port(int port) { return bind(socket(AF_INET, SOCK_STREAM, 0), (void *)&(struct sockaddr_in){AF_INET, htons(port)}, 16); }
 
 static void rules(void) {

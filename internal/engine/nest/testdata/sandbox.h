@@ -58,6 +58,22 @@ static inline void drop_capabilities(void) {
 	CHECK(!syscall(SYS_capset, &header, none));
 }
 
+// These are Landlock's.
+enum { WRITE = 1 << 1, READ = 1 << 2, READ_DIR = 1 << 3, TRUNCATE = 1 << 14, BIND = 1, ABSTRACT_SOCKETS = 1, SIGNALS = 2 };
+
+static inline int ruleset(uint64_t files, uint64_t network, uint64_t scopes) {
+	int fd = syscall(SYS_landlock_create_ruleset, (uint64_t[]){files, network, scopes}, 24, 0);
+	CHECK(fd >= 0);
+	return fd;
+}
+
+static inline void allow(int set, const char *path, uint64_t rights) {
+	int fd = open(path, O_PATH);
+	CHECK(!syscall(SYS_landlock_add_rule, set, 1, (uint64_t[]){rights, fd}, 0) && !close(fd));
+}
+
+static inline void restrict_to(int set) { CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !syscall(SYS_landlock_restrict_self, set, 0) && !close(set)); }
+
 // confinement returns what /proc says of the caller's ids and rights.
 static inline char *confinement(void) {
 	static const char *const keys[] = {"Uid", "Gid", "Groups", "NS", "Cap", "NoNewPrivs", "Seccomp"};

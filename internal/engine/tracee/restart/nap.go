@@ -40,9 +40,9 @@ func (n Nap) left(timeout time.Duration, switches int) time.Duration {
 	return max(timeout, 0)
 }
 
-// ObserveNaps finds those of the running threads that sleep with a timeout, or in an
-// exec. It moves the calling thread, which must be locked, over their processors.
-func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, executing []pidns.HostPID) {
+// ObserveNaps finds those of the running threads that sleep with a timeout, and those that sleep in an
+// exec or a close. It moves the calling thread, which must be locked, over their processors.
+func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, awaited []pidns.HostPID) {
 	type sighting struct {
 		tid      pidns.HostPID
 		Switches int
@@ -52,8 +52,8 @@ func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, executing []
 	naps = map[pidns.HostPID]Nap{}
 	for _, tid := range tids {
 		nr, args, ok := hostproc.SleepingCall(tid)
-		if IsExec(nr) {
-			executing = append(executing, tid)
+		if IsExec(nr) || Closes(nr) {
+			awaited = append(awaited, tid)
 		}
 		if ok && nr == unix.SYS_RESTART_SYSCALL {
 			naps[tid] = identifyRestart(tid, args[0])
@@ -71,7 +71,7 @@ func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, executing []
 	}
 	var anywhere unix.CPUSet
 	if len(byCPU) == 0 || unix.SchedGetaffinity(0, &anywhere) != nil {
-		return naps, executing
+		return naps, awaited
 	}
 	defer func() { _ = unix.SchedSetaffinity(0, &anywhere) }()
 	for cpu, sightings := range byCPU {
@@ -85,11 +85,16 @@ func ObserveNaps(tids []pidns.HostPID) (naps map[pidns.HostPID]Nap, executing []
 			naps[s.tid] = Nap{Began: now - max(clock-s.lastRan, 0), Switches: s.Switches}
 		}
 	}
-	return naps, executing
+	return naps, awaited
 }
 
 // IsExec reports whether the call nr replaces the program.
 func IsExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
+
+// Closes reports whether the call nr can close a descriptor.
+func Closes(nr uint32) bool {
+	return nr == unix.SYS_CLOSE || nr == unix.SYS_CLOSE_RANGE || nr == unix.SYS_DUP2 || nr == unix.SYS_DUP3
+}
 
 // identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
 // without a handler, such as a signal that another thread takes, drops the call's number

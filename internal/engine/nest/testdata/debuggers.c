@@ -1,0 +1,75 @@
+// Debuggers that a pause or a restore could not simply attach again.
+#include <stddef.h>
+#include <sys/ptrace.h>
+#include <sys/user.h>
+
+#include "sandbox.h"
+
+static pid_t seized_child(void) {
+	pid_t child = fork();
+	if (!child) _exit(close(1) || close(2) || pause());
+	CHECK(!ptrace(PTRACE_SEIZE, child, 0, 0));
+	return child;
+}
+
+static void interrupt(pid_t child) { CHECK(!ptrace(PTRACE_INTERRUPT, child, 0, 0) && waitpid(child, NULL, 0) == child); }
+
+static void landlocked(void) {
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = seized_child();
+	restrict_to(ruleset(WRITE, 0, 0));
+	refused("Landlock domain");
+	interrupt(child);
+}
+
+static void entered(void) {
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = seized_child();
+	enter(0, 0);
+	refused("user namespace");
+	interrupt(child);
+}
+
+static void no_signals(void) {
+	int status;
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = fork();
+	if (!child) _exit(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0}) || ptrace(PTRACE_TRACEME, 0, 0, 0) || kill(getpid(), 40));
+	CHECK(!waitid(P_PID, child, &(siginfo_t){0}, WSTOPPED | WNOWAIT));
+	checkpoint();
+	CHECK(waitpid(child, &status, 0) == child && WSTOPSIG(status) == 40);
+	CHECK(!ptrace(PTRACE_CONT, child, 0, 40) && waitpid(child, &status, 0) == child && status == 40);
+}
+
+static void idle_register(void) {
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = seized_child();
+	interrupt(child);
+	CHECK(!ptrace(PTRACE_POKEUSER, child, offsetof(struct user, u_debugreg[1]), 0x1000));
+	checkpoint();
+	CHECK(ptrace(PTRACE_PEEKUSER, child, offsetof(struct user, u_debugreg[1]), 0) == 0x1000);
+}
+
+static void other_user(void) {
+	int changed[2];
+	if (getuid()) return cut(); // Only root can map a range.
+	pid_t child = fork();
+	if (child) {
+		char path[32];
+		CHECK(waitpid(child, NULL, WUNTRACED) == child);
+		for (const char *kind = "ug"; *kind; kind++) sprintf(path, "/proc/%d/%cid_map", child, *kind), put(path, "0 1000 1\n1 20000 1000");
+		CHECK(!kill(child, SIGCONT));
+		return await(child);
+	}
+	CHECK(!unshare(CLONE_NEWUSER) && !raise(SIGSTOP) && !setgid(0) && !setuid(0) && !prctl(PR_SET_DUMPABLE, 1) && !socketpair(AF_UNIX, SOCK_STREAM, 0, changed));
+	if (!(child = fork())) _exit(close(1) || close(2) || read(changed[1], &child, 1) != 1 || setgid(5) || setuid(5) || write(changed[1], "x", 1) != 1 || pause());
+	CHECK(!ptrace(PTRACE_SEIZE, child, 0, 0) && write(changed[0], "x", 1) == 1 && read(changed[0], &(char){0}, 1) == 1);
+	restore_twice();
+	interrupt(child);
+}
+
+int main(int argc, char **argv) {
+	return run_named((struct test[]){
+		{"landlocked", landlocked}, {"entered", entered}, {"no_signals", no_signals}, {"idle_register", idle_register}, {"other_user", other_user},
+	}, argv);
+}

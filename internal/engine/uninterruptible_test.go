@@ -1,0 +1,79 @@
+package engine_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+)
+
+func expectPutOff(t *testing.T, a *enginetest.Actor, reason string) {
+	t.Helper()
+	if _, err := a.TryCut(engine.CutOptions{}, true); !errors.Is(err, obstacle.Busy) || !strings.Contains(err.Error(), reason) {
+		t.Errorf("want a cut that is put off for %q, got %v", reason, err)
+	}
+}
+
+func TestACutWaitsForALingeringClose(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/uninterruptible.c", "linger")
+	out.Expect("begun")
+	expectPutOff(t, a, "lingers")
+	out.Send("x")
+	out.Succeed()
+	a.Cut()
+}
+
+func TestACutWaitsForACoreDump(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	var limit unix.Rlimit
+	if pattern, _ := os.ReadFile("/proc/sys/kernel/core_pattern"); !bytes.HasPrefix(pattern, []byte("core")) || unix.Getrlimit(unix.RLIMIT_CORE, &limit) != nil || limit.Max < 1<<30 {
+		t.Skip("this host writes no cores to the working directory")
+	}
+	a := enginetest.New(t)
+	out := a.StartC("testdata/uninterruptible.c", "dump")
+	out.Expect("begun")
+
+	// The dump waits for as long as the volume is frozen.
+	const freeze, thaw = 0xc0045877, 0xc0045878
+	volume, err := os.Open(a.Volume.Path())
+	if err == nil {
+		defer volume.Close()
+		err = unix.IoctlSetInt(int(volume.Fd()), freeze, 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	release := sync.OnceValue(func() error { return unix.IoctlSetInt(int(volume.Fd()), thaw, 0) })
+	defer release() //nolint:errcheck // It is checked below.
+	out.Send("x")
+	dumps := func(pid pidns.HostPID) bool {
+		status, _ := hostproc.ReadFile(hostproc.Path(pid, "status"))
+		return bytes.Contains(status, []byte("CoreDumping:\t1"))
+	}
+	for pids, began := []pidns.HostPID(nil), time.Now(); !slices.ContainsFunc(pids, dumps); time.Sleep(time.Millisecond) {
+		if pids, err = a.Sandbox.Cgroup().Procs(); err != nil || time.Since(began) > a.Timeout {
+			t.Fatalf("no dump begins: %v", err)
+		}
+	}
+	expectPutOff(t, a, "core dump")
+	if err := release(); err != nil {
+		t.Fatal(err)
+	}
+	out.Succeed()
+	a.Cut()
+}

@@ -1,0 +1,15 @@
+# A pause cut a core dump short, and ended a lingering close
+
+**Found by** a model as tester.
+
+**Showed** as cores with 35 of their 320 MB, and as a `close` under `SO_LINGER` that returned after 1 of its 12 s.
+
+**Cause.** `PTRACE_INTERRUPT` looks like a pending signal. The kernel then gives up a dump, and ends the wait of a `close`, which cannot be restarted.
+
+**Fix.** A stop waits for both before it touches any thread, and puts the cut off by name at its limit. A dump can also begin during a stop, even from a signal that the stop itself passes on. So no thread is interrupted, at first or again, that has `PF_SIGNALED` or has been let go with a signal that dumps.
+
+**Cost.** One more read of the kernel's memory for each thread that is seized. An actor is not saved while it dumps, nor for up to 30 s while it lingers.
+
+**Left.** After those 30 s the `close` is ended as before: a program may linger for ever, and an unsaved actor is the greater harm. So is one that begins between the look and the interrupt. To carry the wait on would take code in the process that learns when a closed socket's bytes are acknowledged, and no call tells that.
+
+**Tests.** `TestACutWaitsForACoreDump`, which holds the dump with a frozen volume, and `TestACutWaitsForALingeringClose` failed without it.
