@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // An actor's programs may make sandboxes of their own. This file runs the packages that save
@@ -136,8 +137,11 @@ func (s *state) checkSegments() error {
 type nestedRestore struct {
 	*Tree
 	state      *state
+	init       *tracee.Process
 	namespaces *nest.Restorer
 	mounts     *mounts.Restorer
+	// closeRoot, unless it is nil, is the call that gives the actor's root its own mode again.
+	closeRoot *inject.Call
 }
 
 // beginNested makes the namespaces and file systems. It comes first in a restore. The caller closes the result, even after an error.
@@ -149,6 +153,10 @@ func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, er
 	}
 	if s.Tasks.Nested == nil {
 		s.Tasks.Nested = &nest.State{}
+	}
+	n.init = init
+	if err := n.openRoot(); err != nil {
+		return n, err
 	}
 	if n.namespaces, err = nest.Restore(s.Tasks.Nested, init, s.Tasks.UsedIDs()); err != nil {
 		return n, err
@@ -169,6 +177,17 @@ func (t *Tree) beginNested(s *state, init *tracee.Process) (n *nestedRestore, er
 		}
 	}
 	return n, errors.Join(err, n.inEachIPC(func(st *sysv.State) error { return sysv.SkipUsedIDs(t.config.Sandbox, st) }))
+}
+
+// openRoot lets all pass through the actor's root. A process in a sandbox keeps that root for most of a restore, and has no capability over it.
+func (n *nestedRestore) openRoot() error {
+	const search = 0o111
+	var st unix.Stat_t
+	if err := unix.Stat(n.config.Sandbox.Root(), &st); err != nil || st.Mode&search == search {
+		return err
+	}
+	n.closeRoot = new(inject.NewCall(unix.SYS_CHMOD, "/", st.Mode))
+	return n.init.Run(inject.NewCall(unix.SYS_CHMOD, "/", st.Mode|search))
 }
 
 // extract fills the files of each tmpfs, apart from the large ones.
@@ -210,7 +229,11 @@ func (n *nestedRestore) finish() error {
 	if n.namespaces == nil {
 		return nil
 	}
-	return errors.Join(n.ifMounts((*mounts.Restorer).Finish), n.namespaces.Finish())
+	err := errors.Join(n.ifMounts((*mounts.Restorer).Finish), n.namespaces.Finish())
+	if err == nil && n.closeRoot != nil {
+		err = n.init.Run(*n.closeRoot)
+	}
+	return err
 }
 
 func (n *nestedRestore) close() error {

@@ -35,7 +35,7 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 type lineage struct{ *task.State }
 
 func (l lineage) Arrange(order cow.Order) ([]cow.Fork, error) {
-	steps, err := l.State.Arrange(task.Order(order))
+	steps, err := l.State.Arrange(task.Order{Turns: order.Turns, Foster: order.Foster, Fosters: order.Fosters, Refork: order.Refork})
 	forks := make([]cow.Fork, len(steps))
 	for i, f := range steps {
 		forks[i] = cow.Fork(f)

@@ -93,7 +93,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return err
 	}
 	defer func() { err = errors.Join(err, dismiss()) }()
-	if err := sysv.SkipUsedIDs(sb, s.IPC); err != nil {
+	if err := errors.Join(sysv.SkipUsedIDs(sb, s.IPC), sysv.RestorePOSIXQueues(sb, s.IPC, init)); err != nil {
 		return err
 	}
 	nested, err := t.beginNested(s, init)

@@ -23,6 +23,10 @@ func (c *capture) captureLandlock() error {
 		if d.Flags&unix.O_PATH == 0 && (d.Kind == KindFile || d.Kind == KindTerminal) {
 			d.Denied = c.files.Landlock.Denied(d.address)
 		}
+		if d.Owner != nil {
+			owner := *d.Owner // An earlier cut may share it.
+			owner.Unscoped, d.Owner = !c.files.Landlock.ScopesOwner(d.address), &owner
+		}
 		if d.Kind == KindTerminal {
 			if d.Denied &= unix.LANDLOCK_ACCESS_FS_IOCTL_DEV; d.Denied != 0 && (d.Terminal.Master || d.Terminal.Own) {
 				return tracee.Unsupported("%v, a terminal on which Landlock denies ioctl", d.slot)

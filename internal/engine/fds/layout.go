@@ -154,11 +154,14 @@ func (r *Restorer) install(l *layout) error {
 	return nil
 }
 
+// cannotTake reports whether the table's process may lack the right to a lock. A lease takes the file's owner.
+func (l *layout) cannotTake(lock Lock) bool { return lock.Class == classLease && l.proc.Confined }
+
 // takeOwnLocks takes the locks and leases that belong to descriptions.
 func (r *Restorer) takeOwnLocks(l *layout) error {
 	var s script.Script
 	for _, desc := range l.home {
-		r.takeLocks(&s, r.state.Descs[desc].Locks, desc, l.numbers[desc])
+		r.takeLocks(&s, slices.DeleteFunc(slices.Clone(r.state.Descs[desc].Locks), l.cannotTake), desc, l.numbers[desc])
 	}
 	_, err := s.Run(l.proc)
 	return err
@@ -168,7 +171,7 @@ func (r *Restorer) takeOwnLocks(l *layout) error {
 func (r *Restorer) finish(l *layout) error {
 	var s script.Script
 	for _, desc := range l.home {
-		r.arm(&s, l.proc, &r.state.Descs[desc], l.numbers[desc])
+		arm(&s, &r.state.Descs[desc], l.numbers[desc])
 	}
 	for _, fd := range l.extra {
 		s.Add("close", unix.SYS_CLOSE, fd)

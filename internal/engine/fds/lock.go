@@ -104,6 +104,28 @@ func (r *Restorer) takeLocks(s *script.Script, locks []Lock, desc, fd int) {
 	}
 }
 
+// lendLeases has a helper take the leases that a table's process cannot, under the numbers that their signals name.
+func (r *Restorer) lendLeases(layouts []*layout) error {
+	for _, l := range layouts {
+		for _, desc := range l.home {
+			at := slices.IndexFunc(r.state.Descs[desc].Locks, l.cannotTake)
+			if at < 0 {
+				continue
+			}
+			if err := r.withHelper(desc, func(h *tracee.Process, fd int) error {
+				var s script.Script
+				s.Add("dup", unix.SYS_DUP2, fd, l.numbers[desc])
+				r.takeLocks(&s, r.state.Descs[desc].Locks[at:at+1], desc, l.numbers[desc])
+				_, err := s.Run(h)
+				return err
+			}); err != nil {
+				return fmt.Errorf("lease of pid %d: %w", l.proc.NSPid, err)
+			}
+		}
+	}
+	return nil
+}
+
 // excludes reports whether l and other cannot be held on one inode by different owners.
 func (l Lock) excludes(other Lock) bool {
 	before := func(a, b Lock) bool { return a.Len != 0 && a.Start <= b.Start-a.Len }

@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -35,18 +36,24 @@ func timesOf(st *unix.Stat_t) *Node {
 
 // restoreNodes comes after everything that reads or writes them.
 func (r *Restorer) restoreNodes() error {
-	for i, d := range r.state.Descs {
-		n := d.Node
-		if n == nil {
-			continue
-		}
-		times := []unix.Timespec{{Sec: n.Atime[0], Nsec: n.Atime[1]}, {Sec: n.Mtime[0], Nsec: n.Mtime[1]}}
-		if err := unix.UtimesNanoAt(r.copies[i], "", times, unix.AT_EMPTY_PATH); err != nil {
-			return fmt.Errorf("set the times of a description of kind %d: %w", d.Kind, err)
-		}
-		if err := n.Xattrs.Write(r.sb, r.copies[i]); err != nil {
-			return err
+	for i := range r.state.Descs {
+		if d := &r.state.Descs[i]; d.Node != nil {
+			if err := r.restoreNode(d, r.copies[i]); err != nil {
+				return fmt.Errorf("set the attributes of a description of kind %d: %w", d.Kind, err)
+			}
 		}
 	}
 	return nil
+}
+
+func (r *Restorer) restoreNode(d *Desc, fd int) (err error) {
+	if d.File != 0 && r.opener.File(d.File).Mount != 0 { // A sandbox's mount may be read-only.
+		if fd, err = r.opener.Handle(d.File); err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+	}
+	n := d.Node
+	times := []unix.Timespec{{Sec: n.Atime[0], Nsec: n.Atime[1]}, {Sec: n.Mtime[0], Nsec: n.Mtime[1]}}
+	return errors.Join(unix.UtimesNanoAt(fd, "", times, unix.AT_EMPTY_PATH), n.Xattrs.Write(r.sb, fd))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ type Owner struct {
 	Signal int `cbor:",omitempty"`
 	// UID and EUID are those of whoever set the owner, and limit whom the signal may reach.
 	UID, EUID uint32 `cbor:",omitempty"`
+	// Unscoped says that no Landlock domain of theirs limits it. Versions before 6 do not set it.
+	Unscoped bool `cbor:",omitempty"`
 }
 
 const (
@@ -75,18 +78,48 @@ func (c *capture) innerGroup(pgid int) pidns.ActorPID {
 
 // arm adds the calls that make the description at fd send its signals. They name the
 // descriptor that asked for them, so a process that holds it must make these calls.
-func (r *Restorer) arm(s *script.Script, p *tracee.Process, d *Desc, fd int) {
+func arm(s *script.Script, d *Desc, fd int) {
 	if d.Flags&unix.O_ASYNC != 0 {
 		s.Add("F_SETFL", unix.SYS_FCNTL, fd, unix.F_SETFL, d.Flags)
+		s.Add("F_SETOWN", unix.SYS_FCNTL, fd, unix.F_SETOWN, 0) // a terminal has just chosen one
 	}
-	o := d.Owner
-	if o == nil {
-		if d.Flags&unix.O_ASYNC != 0 {
-			s.Add("F_SETOWN", unix.SYS_FCNTL, fd, unix.F_SETOWN, 0) // a terminal has just chosen one
+	if d.Owner != nil {
+		s.Add("F_SETSIG", unix.SYS_FCNTL, fd, unix.F_SETSIG, d.Owner.Signal)
+	}
+}
+
+// setOwners follows arm. The kernel judges each signal by the ids and the Landlock domain of whoever set the owner.
+// So if a domain limited the signal, a holder that is in one does that. Otherwise a holder outside all sandboxes does,
+// or else a helper, since only those can name any process and take any ids.
+func (r *Restorer) setOwners(layouts []*layout) (err error) {
+	for i, d := range r.state.Descs {
+		if d.Owner == nil {
+			continue
 		}
-		return
+		holder := func(fits func(*tracee.Process) bool) int {
+			return slices.IndexFunc(layouts, func(l *layout) bool {
+				fd, holds := l.numbers[i]
+				return holds && !slices.Contains(l.extra, fd) && fits(r.procs[l.table.Pid])
+			})
+		}
+		at := holder(func(p *tracee.Process) bool { return p.Landlocked && !d.Owner.Unscoped })
+		if at < 0 {
+			at = holder(func(p *tracee.Process) bool { return !p.Landlocked && !p.Confined })
+		}
+		if at >= 0 {
+			err = r.setOwner(layouts[at].proc, d.Owner, layouts[at].numbers[i])
+		} else {
+			err = r.withHelper(i, func(h *tracee.Process, fd int) error { return r.setOwner(h, d.Owner, fd) })
+		}
+		if err != nil {
+			return fmt.Errorf("give a description its owner: %w", err)
+		}
 	}
-	s.Add("F_SETSIG", unix.SYS_FCNTL, fd, unix.F_SETSIG, o.Signal)
+	return nil
+}
+
+func (r *Restorer) setOwner(p *tracee.Process, o *Owner, fd int) error {
+	var s script.Script
 	other := (o.UID != 0 || o.EUID != 0) && !p.Confined
 	if other {
 		s.Add("setresuid", unix.SYS_SETRESUID, int(o.UID), int(o.EUID), 0)
@@ -96,4 +129,6 @@ func (r *Restorer) arm(s *script.Script, p *tracee.Process, d *Desc, fd int) {
 	if other {
 		s.Add("setresuid", unix.SYS_SETRESUID, 0, 0, 0)
 	}
+	_, err := s.Run(p)
+	return err
 }

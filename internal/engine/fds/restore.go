@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -108,7 +109,8 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 		func() error { return r.copySockets(socks) }, r.createHandles, r.createRulesets,
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
 		r.configure, r.refillInotifies, r.finishTerminals,
-		each(r.install), each(r.addGuests), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
+		each(r.install), each(r.addGuests), each(r.takeOwnLocks), func() error { return r.lendLeases(layouts) },
+		r.breakLeases, each(r.finish), func() error { return r.setOwners(layouts) },
 		r.seekDescribing, r.restoreNodes, func() error { return r.restoreWatches(socks) },
 	)
 }
@@ -147,6 +149,17 @@ func (r *Restorer) withCopy(number int, f func(fd int) error) error {
 	}
 	defer unix.Close(fd)
 	return f(fd)
+}
+
+// withHelper calls f with a fork of init that has a description at fd.
+func (r *Restorer) withHelper(desc int, f func(h *tracee.Process, fd int) error) error {
+	return nest.WithHelper(r.init, 0, func(h *tracee.Process) error {
+		given, err := h.GiveFDs([]int{r.copies[desc]})
+		if err != nil {
+			return err
+		}
+		return f(h, given[0])
+	})
 }
 
 // collect moves descriptors of p, one for each of descs, into r.copies.

@@ -153,11 +153,16 @@ func (r *Restorer) openTerminals() (err error) {
 			}
 			continue
 		}
-		opener, path := r.init, r.state.Terminals[n].slavePath(r.index(n))
+		slave, flags := r.state.Terminals[n].slavePath(r.index(n)), d.Flags&unix.O_ACCMODE|unix.O_NOCTTY|unix.O_NONBLOCK
+		opener, path := r.init, slave
 		if leader := r.procs[r.state.Terminals[n].Session]; d.Terminal.Own && leader != nil {
 			opener, path = leader, "/dev/tty"
 		}
-		fd, err := opener.Call(unix.SYS_OPEN, path, d.Flags&unix.O_ACCMODE|unix.O_NOCTTY|unix.O_NONBLOCK)
+		fd, err := opener.Call(unix.SYS_OPEN, path, flags)
+		if opener.Landlocked && errors.Is(err, unix.EACCES) { // The same terminal comes back under its other name.
+			opener, path = r.init, slave
+			fd, err = opener.Call(unix.SYS_OPEN, path, flags)
+		}
 		if err != nil {
 			return fmt.Errorf("open %s: %w", path, err)
 		}

@@ -70,6 +70,11 @@ func (s *State) Common(a, b Domain) Domain {
 	return a
 }
 
+// HasScope reports whether a domain judges signals or sockets by who set them up.
+func (s *State) HasScope(d Domain) bool {
+	return d != 0 && (s.Layers[d-1].Handled.Scopes != 0 || s.JudgesSockets(d) || s.HasScope(s.Layers[d-1].Parent))
+}
+
 // JudgesSockets reports whether a domain treats the Unix sockets that were made outside it otherwise than its own.
 func (s *State) JudgesSockets(d Domain) bool {
 	const resolveUnix = 1 << 16
@@ -101,7 +106,7 @@ func (r Rule) add(sb *sandbox.Sandbox, init *tracee.Process, ruleset uint64) err
 		return init.Run(inject.NewCall(unix.SYS_LANDLOCK_ADD_RULE, ruleset, portRule, amd64.Words(r.Allowed, uint64(r.Port)), 0))
 	}
 	fd, err := r.File.Open(sb, init)
-	if sandbox.Absent(err) {
+	if sandbox.Absent(err) || errors.Is(err, unix.ESTALE) { // The second is a socket's file that had lost its first name.
 		return nil
 	} else if err != nil {
 		return err

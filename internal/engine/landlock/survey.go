@@ -123,6 +123,13 @@ func (s *Survey) Denied(file uint64) uint64 {
 	return s.deniedTo(new(kernel.Reader), file) // After an error that is all.
 }
 
+// ScopesOwner reports whether a domain may limit the signals that the file at that address in the kernel sends to its owner.
+func (s *Survey) ScopesOwner(file uint64) bool {
+	var r kernel.Reader
+	blob := r.Container("landlock_file_security", "allowed_access", r.Field("file", file, "f_security")+s.allowed)
+	return r.Field("landlock_file_security", blob, "fown_subject.domain|fown_domain") != 0 || r.Err != nil
+}
+
 // State returns nil if there is neither a domain nor a ruleset.
 func (s *Survey) State() *State {
 	if s == nil || len(s.state.Layers) == 0 && !s.rulesets {

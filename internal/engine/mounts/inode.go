@@ -24,7 +24,14 @@ func (t *Table) NameInode(inode uint64) (*Inode, error) {
 	super := t.Field("inode", inode, "i_sb")
 	if t.Field("inode", inode, "i_nlink") == 0 {
 		return nil, t.errLocked()
-	} else if t.device(super) == t.sb.Devices().Root {
+	}
+	// A restore makes a bound socket's file anew. The socket keeps its directory entry, and so its path, in the kernel.
+	if t.Field("inode", inode, "i_mode")&unix.S_IFMT == unix.S_IFSOCK {
+		if path, found := t.sourceOf(inode, super); found {
+			return &Inode{Path: path}, t.errLocked()
+		}
+	}
+	if t.device(super) == t.sb.Devices().Root {
 		return &Inode{Number: uint32(t.Field("inode", inode, "i_ino")), Generation: uint32(t.Field("inode", inode, "i_generation"))}, t.errLocked()
 	}
 	path, found := t.sourceOf(inode, super)

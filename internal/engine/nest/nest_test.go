@@ -60,3 +60,11 @@ func TestDebuggers(t *testing.T) {
 	}
 	run(t, "debuggers", "landlocked", "entered", "no_signals", "idle_register", "other_user")
 }
+
+func TestLostRights(t *testing.T) {
+	if err := engine.CanLandlock(); err != nil {
+		t.Skip(err)
+	}
+	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
+		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy")
+}

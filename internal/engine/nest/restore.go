@@ -64,7 +64,7 @@ func Restore(s *State, init *tracee.Process, used map[int32]bool) (*Restorer, er
 func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 	n, all := r.Get(id), r.init.Threads[0].Status.CapPermitted
 	u, parent := n.Users, r.Users(n.Owner)
-	err := h.Run(enterProc(), inject.NewCall(unix.SYS_SETRESGID, u.GID, u.GID, u.GID), inject.NewCall(unix.SYS_SETRESUID, u.UID, u.UID, u.UID))
+	err := h.Run(inject.NewCall(unix.SYS_SETRESGID, u.GID, u.GID, u.GID), inject.NewCall(unix.SYS_SETRESUID, u.UID, u.UID, u.UID))
 	if err := errors.Join(err, r.Join(h.Caller(), n.Owner)); err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (r *Restorer) makeUsers(h *tracee.Process, id ID) error {
 		return err
 	}
 	write := func(name, text string) {
-		writeFile(&s, fmt.Sprintf("%d/%s", first.NSTid, name), text)
+		writeFile(&s, fmt.Sprintf("/proc/%d/%s", first.NSTid, name), text)
 	}
 	if SetCapabilities(&s, all, all, 0); u.DenyGroups {
 		write("setgroups", "deny")
@@ -116,12 +116,7 @@ func (r *Restorer) makeOwnedBy(owner ID) error {
 				s.Add("host name", unix.SYS_SETHOSTNAME, string(n.Hostname), len(n.Hostname))
 				s.Add("domain name", unix.SYS_SETDOMAINNAME, string(n.Domain), len(n.Domain))
 			}
-			if n.LoopbackUp {
-				request := make([]byte, 40) // struct ifreq
-				copy(request, "lo")
-				request[unix.IFNAMSIZ] = unix.IFF_UP
-				s.Add("bring up loopback", unix.SYS_IOCTL, s.Add("socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0), unix.SIOCSIFFLAGS, request)
-			}
+			n.setUpNetwork(&s)
 			if _, err = s.Run(h); err == nil {
 				r.files[ID(i+1)], err = Open(h, n.Kind)
 			}
@@ -133,14 +128,10 @@ func (r *Restorer) makeOwnedBy(owner ID) error {
 	})
 }
 
-// enterProc returns the call that makes /proc a helper's working directory. In a nested
-// user namespace it may no longer pass through the actor's root, which can have any owner and mode.
-func enterProc() inject.Call { return inject.NewCall(unix.SYS_CHDIR, "/proc") }
-
-// As calls f with a helper that has every capability in a user namespace, and works in /proc.
+// As calls f with a helper that has every capability in a user namespace.
 func (r *Restorer) As(user ID, f func(*tracee.Process) error) error {
 	return WithHelper(r.init, 0, func(h *tracee.Process) error {
-		if err := errors.Join(h.Run(enterProc()), r.Join(h.Caller(), user)); err != nil {
+		if err := r.Join(h.Caller(), user); err != nil {
 			return err
 		}
 		return f(h)
@@ -282,7 +273,7 @@ func (r *Restorer) limitActor(most func(usual string) string) error {
 func (u *Users) setLimits(member *tracee.Process) error {
 	var s script.Script
 	for name, most := range u.Limits {
-		writeFile(&s, "sys/user/"+name, strconv.FormatUint(most, 10))
+		writeFile(&s, "/proc/sys/user/"+name, strconv.FormatUint(most, 10))
 	}
 	_, err := s.Run(member)
 	return err

@@ -87,6 +87,8 @@ type Namespace struct {
 
 	Hostname, Domain []byte `cbor:",omitempty"`
 	LoopbackUp       bool   `cbor:",omitempty"`
+	// Settings has those of networkSettings that have been changed.
+	Settings map[string]int32 `cbor:",omitempty"`
 }
 
 // Users is what only a user namespace has.

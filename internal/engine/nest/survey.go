@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -176,7 +174,7 @@ func (s *Survey) addLocked(kind Kind, address uint64) ID {
 		const adding = 1 << 31 // PIDNS_ADDING
 		n.Parent, n.LastPid, n.Ended = s.addLocked(Pid, field("parent")), max(int(field("idr.idr_next"))-1, 0), field("pid_allocated")&adding == 0
 	case Net:
-		n.LoopbackUp = s.r.Field("net_device", field("loopback_dev"), "flags")&unix.IFF_UP != 0
+		n.readNetwork(&s.r, address)
 	case UTS:
 		names := s.r.Struct("uts_namespace", address)
 		n.Hostname, n.Domain = bytes.TrimRight(names.Bytes("name.nodename"), "\x00"), bytes.TrimRight(names.Bytes("name.domainname"), "\x00")

@@ -118,7 +118,8 @@ func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, e
 	if err := become(seg.CreatorUID, seg.CreatorGID); err != nil {
 		return 0, fmt.Errorf("become its creator: %w", err)
 	}
-	id, err := init.Syscall(unix.SYS_SHMGET, uint64(uint32(seg.Key)), o.Size, unix.IPC_CREAT|unix.IPC_EXCL|shmNoReserve|0o600)
+	// A process in a sandbox must attach it without capabilities. It gets its own mode afterwards.
+	id, err := init.Syscall(unix.SYS_SHMGET, uint64(uint32(seg.Key)), o.Size, unix.IPC_CREAT|unix.IPC_EXCL|shmNoReserve|0o777)
 	if err := errors.Join(err, become(0, 0)); err != nil {
 		return 0, fmt.Errorf("shmget: %w", err)
 	}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -175,18 +177,51 @@ func (r *Restored) socketPairsIn(links []unixLink) error {
 	if r.state.namespaces == nil {
 		return r.socketPairs(creds, links)
 	}
-	return r.state.namespaces.Visit(links[0].client.Net, func() error {
+	return r.asMaker(creds, links[0].client.Net, func(creds Creds) error { return r.socketPairs(creds, links) })
+}
+
+// asMaker calls f with creds that name a process in a network namespace: the same one if it is there, and otherwise init.
+func (r *Restored) asMaker(creds Creds, net nest.ID, f func(Creds) error) error {
+	return r.state.namespaces.Visit(net, func() error {
 		wanted, err := os.Readlink(r.init().Path("ns/net"))
 		if its, _ := os.Readlink(r.process(creds).Path("ns/net")); its != wanted {
 			creds.Pid = 0
 		}
-		return errors.Join(err, r.socketPairs(creds, links))
+		return errors.Join(err, f(creds))
 	})
+}
+
+// createUnix is like create. Landlock judges a connection by the domain in which its listener
+// was made, so a holder that has one makes the socket that has yet to get a name.
+func (r *Restored) createUnix(u *Unix) error {
+	if u.Name != nil || !r.process(u.Creds).Landlocked {
+		_, err := r.create(&u.Common)
+		return err
+	}
+	return r.asMaker(u.Creds, u.Net, func(creds Creds) error {
+		fds, err := collect(r.process(creds), []inject.Call{inject.NewCall(unix.SYS_SOCKET, unix.AF_UNIX, u.Type, 0)})
+		if err != nil {
+			return err
+		}
+		r.fds[u.ID] = fds[0]
+		return u.setOptions(fds[0], true)
+	})
+}
+
+// needsLoopback reports whether any socket of a sandbox's network has an address of its own, or has got a datagram.
+func (s *State) needsLoopback() bool {
+	specific := func(a netip.AddrPort) bool { return a.IsValid() && !a.Addr().IsUnspecified() }
+	return slices.ContainsFunc(s.TCP, func(t *TCP) bool { return specific(t.Local) || t.Phase != Idle && t.Phase != Listening }) ||
+		slices.ContainsFunc(s.UDP, func(u *UDP) bool { return specific(u.Local) || u.Failed || len(u.Queue)+len(u.Bounces) > 0 })
 }
 
 func (r *Restored) restoreNested() error {
 	for id, st := range r.state.Nested {
-		if err := r.state.namespaces.Visit(id, func() error {
+		visit := r.state.namespaces.Visit
+		if st.needsLoopback() {
+			visit = r.state.namespaces.VisitWithLoopback
+		}
+		if err := visit(id, func() error {
 			there, err := Restore(r.sb, st, r.procs, nil)
 			if err == nil {
 				for id, fd := range there.fds {

@@ -36,7 +36,7 @@ func (r *Restored) restoreUnix() error {
 	}
 	for _, u := range r.state.Unix {
 		if r.FD(u.ID) < 0 {
-			if _, err := r.create(&u.Common); err != nil {
+			if err := r.createUnix(u); err != nil {
 				return err
 			}
 		}
@@ -293,7 +293,14 @@ func (r *Restored) restoreUnixListener(l *Unix) error {
 	for _, id := range l.Waiting {
 		clients = append(clients, r.unix[id])
 	}
-	if err := r.connectUnix(clients, l.Name, r.files[l.ID]); err != nil {
+	connect := func() error { return r.connectUnix(clients, l.Name, r.files[l.ID]) }
+	if l.File != nil && slices.ContainsFunc(clients, func(u *Unix) bool { return r.process(u.Creds).Confined }) {
+		// A process in a sandbox has no capability over the file, and may have lost the right to it since it connected.
+		file := fdPath(r.files[l.ID])
+		if err := errors.Join(unix.Chmod(file, 0o777), connect(), unix.Chmod(file, l.File.Mode)); err != nil {
+			return err
+		}
+	} else if err := connect(); err != nil {
 		return err
 	}
 	return r.listen(r.fds[l.ID], l.Creds, l.Backlog)

@@ -83,7 +83,22 @@ func (st *State) empty() bool {
 	return st == nil || len(st.Queues)+len(st.Semaphores)+len(st.POSIXQueues) == 0
 }
 
-// Restore fills a new sandbox's namespace. The processes, by the pids that the
+// RestorePOSIXQueues makes those of a new sandbox. They are files, so it comes before any mount or rule that may name one.
+func RestorePOSIXQueues(sb *sandbox.Sandbox, st *State, init *tracee.Process) error {
+	if st == nil || len(st.POSIXQueues) == 0 {
+		return nil
+	}
+	ns := &namespace{sb: sb, procs: map[pidns.ActorPID]*tracee.Process{1: init}}
+	return nscall.InNamespace(sb, "ipc", func() error {
+		err := ns.setLimits(highest)
+		for i := 0; err == nil && i < len(st.POSIXQueues); i++ {
+			err = ns.restorePOSIXQueue(st.POSIXQueues[i])
+		}
+		return err
+	})
+}
+
+// Restore makes the System V objects of a new sandbox. The processes, by the pids that the
 // actor sees, must be stopped and still have init's credentials.
 func Restore(sb *sandbox.Sandbox, st *State, procs map[pidns.ActorPID]*tracee.Process) error {
 	return (&namespace{sb: sb, procs: procs}).restore(st)
@@ -103,9 +118,6 @@ func (ns *namespace) restore(st *State) error {
 		}
 		for _, s := range st.Semaphores {
 			err = errors.Join(err, ns.restoreSemaphores(s))
-		}
-		for _, q := range st.POSIXQueues {
-			err = errors.Join(err, ns.restorePOSIXQueue(q))
 		}
 		return err
 	})
@@ -138,7 +150,8 @@ func (ns *namespace) permissions(o Object) unix.SysvIpcPerm {
 	return unix.SysvIpcPerm{Uid: ns.outer(o.UID), Gid: ns.outer(o.GID), Mode: o.Mode}
 }
 
-const createFlags = unix.IPC_CREAT | unix.IPC_EXCL | 0o600
+// createFlags let a process in a sandbox, which has no capability over an object, fill it. It gets its own mode afterwards.
+const createFlags = unix.IPC_CREAT | unix.IPC_EXCL | 0o666
 
 // create makes an object with its old id and creator. Its kind is "msg" or "sem".
 func (ns *namespace) create(kind string, o Object, get inject.Call) error {

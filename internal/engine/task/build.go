@@ -47,11 +47,7 @@ type Tree struct {
 // copying before each [Fork] that copies an address space, which reports whether the child needs any of that.
 // It passes ending the pids of the zombies while they still live.
 func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[pidns.ActorPID]bool) error) (*Tree, error) {
-	steps, err := plan(state.Processes, state.Nested, state.order)
-	if err != nil {
-		return nil, err
-	}
-	routes, err := state.findRoutes(steps)
+	steps, routes, err := state.planRoutes()
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +86,7 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 		}
 	}
 	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
-		return errors.Join(tree.logIn(saved, p), tree.settle(saved, p))
+		return errors.Join(tree.logIn(saved, p), tree.settle(saved, p), tree.restrictScoped(saved))
 	}); err != nil {
 		return nil, err
 	}

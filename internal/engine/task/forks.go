@@ -27,15 +27,29 @@ type Order struct {
 	Fosters map[pidns.ActorPID]pidns.ActorPID
 	// Refork has those also fork processes that their own parents could, which changes the order of siblings.
 	Refork bool
+
+	// kin takes the place of Fosters for some pids, as if Refork were set.
+	kin map[pidns.ActorPID]pidns.ActorPID
+}
+
+// planRoutes returns the steps that keep to the state's order, and the routes of what they make.
+// It keeps Landlock's domains whole if any order of forks does.
+func (s *State) planRoutes() (steps []step, routes map[pidns.ActorPID]*route, err error) {
+	order := s.order
+	for order.kin = s.findKin(); ; order.kin = nil {
+		if steps, err = plan(s.Processes, s.Nested, order); err == nil {
+			routes, err = s.findRoutes(steps)
+		}
+		if err == nil || len(order.kin) == 0 {
+			return steps, routes, err
+		}
+	}
 }
 
 // Arrange has Build keep to an order, and returns the forks that it will then make.
 func (s *State) Arrange(order Order) (forks []Fork, err error) {
 	s.order = order
-	steps, err := plan(s.Processes, s.Nested, order)
-	if err == nil {
-		_, err = s.findRoutes(steps)
-	}
+	steps, _, err := s.planRoutes()
 	sameSpace := map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
 		sameSpace[p.Pid] = p.Shares&unix.CLONE_VM != 0

@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -83,4 +84,47 @@ func (tree *Tree) restrict(t *tracee.Thread, to landlock.Domain) error {
 	t.Process.Landlocked = true
 	tree.domains.current.Store(t, to)
 	return layer.Restrict(tree.state.sb, tree.init, t)
+}
+
+// restrictScoped gives a process's threads those domains early that the kernel notes in the sockets and signal owners which they set up.
+func (tree *Tree) restrictScoped(saved *Process) (err error) {
+	for _, t := range saved.Threads {
+		if to := tree.state.Landlock.Of(t.Tid); err == nil && tree.state.Landlock.HasScope(to) {
+			err = tree.restrict(tree.threads[t.Tid], to)
+		}
+	}
+	return err
+}
+
+// findKin returns, for each process that shares more of its domain with an older one than with its parent, the oldest such one.
+// Its real forker has ended, and only a fork from that relative gives the two one domain again.
+func (s *State) findKin() map[pidns.ActorPID]pidns.ActorPID {
+	if s.Landlock == nil {
+		return nil
+	}
+	type circle struct {
+		domain  landlock.Domain
+		session pidns.ActorPID // Zero for any.
+	}
+	byPid, oldest, kin := map[pidns.ActorPID]*Process{}, map[circle]pidns.ActorPID{}, map[pidns.ActorPID]pidns.ActorPID{}
+	for _, p := range s.Processes {
+		byPid[p.Pid] = p
+	}
+	for _, pid := range s.Births() {
+		p := byPid[pid]
+		own, bornIn := s.Landlock.Of(pid), p.Session
+		if bornIn == pid {
+			bornIn = 0
+		}
+		inherited := s.Landlock.Common(own, s.Landlock.Of(p.ParentThread))
+		for d := own; d != 0; d = s.Landlock.Layers[d-1].Parent {
+			if relative := oldest[circle{d, bornIn}]; d > inherited && relative != 0 && kin[pid] == 0 {
+				kin[pid] = relative
+			}
+			for _, c := range []circle{{d, 0}, {d, p.Session}} {
+				oldest[c] = cmp.Or(oldest[c], pid)
+			}
+		}
+	}
+	return kin
 }

@@ -83,9 +83,11 @@ func plan(saved []*Process, nested *nest.State, order Order) ([]step, error) {
 	if err := l.findBirths(); err != nil {
 		return nil, err
 	}
-	if order.Refork {
-		l.findReforks(order)
+	reforks := map[pidns.ActorPID]pidns.ActorPID{}
+	if maps.Copy(reforks, order.kin); order.Refork {
+		maps.Copy(reforks, order.Fosters)
 	}
+	l.findReforks(reforks)
 	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))
 	l.grow(init)
 	for len(l.orphans) > 0 {
@@ -162,8 +164,8 @@ func (l *planner) findFosters(order Order) {
 	l.fosters = map[pidns.ActorPID]*Process{}
 	highest := maps.Clone(l.home)
 	for _, p := range slices.Backward(l.order) {
-		f := l.procs[cmp.Or(order.Fosters[p.Pid], order.Foster)]
-		if f != nil && !l.mayFoster(f, p) {
+		f := l.procs[cmp.Or(order.kin[p.Pid], order.Fosters[p.Pid], order.Foster)]
+		if f != nil && !l.mayFoster(f, p, order.kin[p.Pid] != 0) {
 			continue
 		}
 		l.fosters[p.Pid] = f
@@ -174,9 +176,10 @@ func (l *planner) findFosters(order Order) {
 }
 
 // mayFoster reports whether a fork of f can get into p's namespaces. From the actor's own it can join all but another pid namespace.
-func (l *planner) mayFoster(f, p *Process) bool {
+// One that is kin was chosen for its session, and so need not be able to name that.
+func (l *planner) mayFoster(f, p *Process, kin bool) bool {
 	from, to := f.namespaces(), p.namespaces()
-	return (from == to || from == nest.Set{} && to.In[nest.Pid] == 0) && !l.crosses(p) && sees(l.nested, f, p.Session)
+	return (from == to || from == nest.Set{} && to.In[nest.Pid] == 0) && !l.crosses(p) && (kin || sees(l.nested, f, p.Session))
 }
 
 // findBirths decides, from the leaves up, how each process comes by its session.
@@ -205,16 +208,16 @@ func (l *planner) findBirths() error {
 	return nil
 }
 
-// findReforks has a foster fork each process that its parent would otherwise, as the foster's own descendant once did.
-func (l *planner) findReforks(order Order) {
+// findReforks has a foster fork each process among the keys of wanted that its parent would otherwise, as the foster's own descendant once did.
+func (l *planner) findReforks(wanted map[pidns.ActorPID]pidns.ActorPID) {
 	for _, p := range l.order {
 		f, parent := l.fosters[p.Pid], l.procs[p.Parent]
-		if order.Fosters[p.Pid] == 0 || f == nil || f == parent || !l.covers(p.Parent, f.Pid) || p.Shares != 0 ||
+		if wanted[p.Pid] == 0 || f == nil || f == parent || !l.covers(p.Parent, f.Pid) || p.Shares != 0 ||
 			f.Session != cmp.Or(l.birth[p.Pid], f.Session) || !p.couldBeOrphan() && !p.couldBeCloneOf(f) {
 			continue
 		}
 		above := f
-		for above != parent && order.Fosters[above.Pid] == 0 {
+		for above != parent && wanted[above.Pid] == 0 {
 			above = l.procs[above.Parent]
 		}
 		if above == parent { // So the foster waits for nobody.

@@ -66,6 +66,9 @@ func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
 		slog.Warn("a restored thread has the usual scheduling policy, because this host refuses its own", "tid", t.NSTid, "was", c.Policy)
 		err = unix.SchedSetAttr(int(t.Tid), &unix.SchedAttr{Flags: c.Flags, Nice: c.Nice}, 0)
 	}
+	if err == nil && c.Policy == unix.SCHED_IDLE { // Under that policy sched_setattr ignores the value.
+		err = unix.Setpriority(unix.PRIO_PROCESS, int(t.Tid), int(c.Nice))
+	}
 	if err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
 	}

@@ -1,0 +1,79 @@
+package nest
+
+import (
+	"errors"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/script"
+)
+
+// networkSettings are those under /proc/sys/net that let a socket reach a state which it otherwise could not.
+// Each has its member of the kernel's struct net, and its value in a new namespace.
+var networkSettings = []struct {
+	name, member string
+	usual        uint64
+}{
+	{"unix/max_dgram_qlen", "unx.sysctl_max_dgram_qlen", 10},
+	{"core/somaxconn", "core.sysctl_somaxconn", 4096},
+	{"ipv4/igmp_max_memberships", "ipv4.sysctl_igmp_max_memberships", 20},
+	{"ipv4/ip_unprivileged_port_start", "ipv4.sysctl_ip_prot_sock", 1024},
+	{"ipv4/ip_nonlocal_bind", "ipv4.sysctl_ip_nonlocal_bind", 0},
+	{"ipv6/ip_nonlocal_bind", "ipv6.sysctl.ip_nonlocal_bind", 0},
+}
+
+// readNetwork fills in a namespace from the struct net at that address.
+func (n *Namespace) readNetwork(r *kernel.Reader, address uint64) {
+	n.LoopbackUp = r.Field("net_device", r.Field("net", address, "loopback_dev"), "flags")&unix.IFF_UP != 0
+	n.Settings = map[string]int32{}
+	for _, s := range networkSettings {
+		if !kernel.Has("net", s.member) { // It may be built without IPv6.
+			continue
+		}
+		if value := r.Field("net", address, s.member); value != s.usual {
+			n.Settings[s.name] = int32(value)
+		}
+	}
+}
+
+// setUpNetwork adds the calls by which a member makes a new network namespace like n.
+func (n *Namespace) setUpNetwork(s *script.Script) {
+	for _, setting := range networkSettings {
+		if value, changed := n.Settings[setting.name]; changed {
+			writeFile(s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))
+		}
+	}
+	if n.LoopbackUp {
+		setLoopback(s, unix.IFF_UP)
+	}
+}
+
+func setLoopback(s *script.Script, flags byte) {
+	request := make([]byte, 40) // struct ifreq
+	copy(request, "lo")
+	request[unix.IFNAMSIZ] = flags
+	fd := s.Add("socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0)
+	s.Add("set the flags of loopback", unix.SYS_IOCTL, fd, unix.SIOCSIFFLAGS, request)
+	s.Add("close", unix.SYS_CLOSE, fd)
+}
+
+// VisitWithLoopback is like [Restorer.Visit] for a network namespace, whose loopback is up meanwhile. Connections outlast its going down.
+func (r *Restorer) VisitWithLoopback(id ID, f func() error) error {
+	if r.Get(id).LoopbackUp {
+		return r.Visit(id, f)
+	}
+	set := func(flags byte) error {
+		var s script.Script
+		setLoopback(&s, flags)
+		_, err := s.Run(r.init)
+		return err
+	}
+	return r.Visit(id, func() error {
+		if err := set(unix.IFF_UP); err != nil {
+			return err
+		}
+		return errors.Join(f(), set(0))
+	})
+}
