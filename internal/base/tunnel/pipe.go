@@ -211,11 +211,6 @@ func (p *Pipe) windowLocked(waiting int) int {
 	return Window
 }
 
-// Flush returns once the peer has all that was written, or the pipe is reset.
-func (p *Pipe) Flush() {
-	_ = p.when(p.ctx, func() bool { return p.out.Len() == 0 }) // Its user learns of a reset at its next call.
-}
-
 // CloseWrite implements Conn.
 func (p *Pipe) CloseWrite() error {
 	p.change(p.endLocked)

@@ -12,8 +12,6 @@ const maxKept = 64 << 10
 // A body is that of a client's request. A second reader can take it over from its start. Goroutines may share it.
 type body struct {
 	source io.Reader
-	// interrupt fails the reads of source.
-	interrupt func() error
 	// reading is held while source is read, and taken before mu.
 	reading sync.Mutex
 
@@ -43,7 +41,7 @@ func (b *body) rewind() (ok bool) {
 }
 
 // reader returns the first, or after rewind the next.
-func (b *body) reader() io.ReadCloser {
+func (b *body) reader() io.Reader {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.current = &bodyReader{body: b}
@@ -81,13 +79,4 @@ func (r *bodyReader) Read(p []byte) (n int, _ error) {
 	}
 	r.offset = len(r.kept)
 	return n, r.err
-}
-
-func (r *bodyReader) Close() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.err != nil {
-		return nil
-	}
-	return r.interrupt()
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
 // A client is a connection to the gateway.
@@ -20,8 +22,8 @@ type client struct {
 
 type clientKey struct{}
 
-// trackClients lets the handlers of a server call [clientOf].
-func trackClients(server *http.Server) {
+// trackClients lets the handlers of a server call [clientOf]. Reset resets the connections that it still has.
+func trackClients(server *http.Server) (reset func()) {
 	var open sync.Map
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		c := &client{conn: conn, gone: make(chan struct{})}
@@ -34,6 +36,11 @@ func trackClients(server *http.Server) {
 		}
 		if c, ok := open.LoadAndDelete(conn); ok {
 			close(c.(*client).gone)
+		}
+	}
+	return func() {
+		for conn := range open.Range {
+			tunnel.Abort(conn.(net.Conn))
 		}
 	}
 }

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
@@ -66,15 +68,50 @@ func (x *exchange) sendHTTP2(r *http.Request) (final bool, err error) {
 		return false, err
 	}
 	context.AfterFunc(r.Context(), free)
-	// This runs before the proxy's own.
-	interim := &httptrace.ClientTrace{Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { x.confine(http.Header(h)); return nil }}
-	r = r.WithContext(httptrace.WithClientTrace(r.Context(), interim))
-	if r.Header.Del("Expect"); r.Body != nil { // The server answers that at the first read.
-		r.Body = x.body.reader()
-	}
+	ctx, cancel := context.WithCancel(r.Context())
+	x.stream, x.upload = &stream{conn: conn, cancel: cancel, reply: http.NoBody}, newUpload(r, x.body.reader())
 	x.body.forget()
-	x.reply, err = conn.RoundTrip(r) //nolint:bodyclose // The proxy does.
-	return true, err
+	r = r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		// This runs before the proxy's own.
+		Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { x.confine(http.Header(h)); return nil },
+		WroteRequest:   func(info httptrace.WroteRequestInfo) { x.upload.end(info.Err) },
+	}))
+	if x.expects() && !x.repeated { // The server would not say so once the actor has replied.
+		x.w.WriteHeader(http.StatusContinue)
+	}
+	if r.Header.Del("Expect"); r.Body != nil {
+		// The transport closes a body to interrupt its Read, which the client's own does not allow.
+		body, w := io.Pipe()
+		r.Body, x.stream.cancel = body, func() { body.Close(); cancel() }
+		go func() {
+			_, err := unbuffered{w}.ReadFrom(x.upload)
+			w.CloseWithError(err)
+		}()
+	}
+	if x.reply, err = conn.RoundTrip(r); err != nil { //nolint:bodyclose // The stream does.
+		x.upload.end(err)
+		return true, err
+	}
+	x.stream.reply, x.reply.Body = x.reply.Body, io.NopCloser(x.reply.Body) // Its own Close would end the upload.
+	return true, nil
+}
+
+// A stream carries one request on a trunk. It outlasts the reply for as long as the upload goes on.
+type stream struct {
+	conn   *http.ClientConn
+	cancel func()
+	reply  io.Closer
+}
+
+// close resets the stream, unless both the request and the reply are whole. It sends nothing more of the upload.
+func (s *stream) close() {
+	s.cancel()
+	s.reply.Close()
+}
+
+// endsCall reports whether a whole reply has a status of gRPC, after which no server reads on.
+func endsCall(res *http.Response) bool {
+	return res.Header["Grpc-Status"] != nil || res.Trailer["Grpc-Status"] != nil
 }
 
 // reserve returns a connection that has room for one more request.
@@ -137,6 +174,7 @@ func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *http.ClientConn, clo
 	if err != nil {
 		return nil, nil, err
 	}
+	p.gateway.outlast(l)
 	return conn, pipe.Context(), nil
 }
 
@@ -157,4 +195,12 @@ func (l heardLine) Read(p []byte) (int, error) {
 	<-l.heard
 	l.limit.N = int64(max(len(p), l.in.Size()))
 	return l.in.Read(p)
+}
+
+// Close ends only the gateway's side at first. A server sends window updates while it reads the end of an upload,
+// and those would reset a closed line.
+func (l heardLine) Close() error {
+	timer := time.AfterFunc(maxStall, func() { l.line.Close() })
+	context.AfterFunc(l.Context(), func() { timer.Stop() })
+	return l.CloseWrite()
 }

@@ -31,6 +31,8 @@ type line struct {
 	sender sender
 	// used says that it has carried a request before.
 	used bool
+	// awaited says that [gateway.outlast] has been called for it.
+	awaited bool
 	// asked is when its last request began.
 	asked time.Time
 	// limit bounds a reply's header.

@@ -29,7 +29,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	trackClients(server)
+	resetClients := trackClients(server)
 	g.share(server, fair.OpenFiles())
 	server.Handler = &e2bHosts{gateway: g, next: server.Handler, asking: make(chan struct{}, maxOpening)}
 	defer server.Close()
@@ -49,8 +49,19 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		told, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
 		g.awaitIdle(told)
+		resetClients() // The server would close them in good order, which is how a whole reply of HTTP/1.0 ends.
 	}
 	return nil
+}
+
+// outlast keeps a gateway that is stopping until the actor has ended a line that carries uploads.
+// The gateway's end would reset the line, and drop what the actor has yet to read.
+func (g *gateway) outlast(l *line) {
+	if !l.awaited {
+		l.awaited = true
+		g.busy.Add(1)
+		context.AfterFunc(l.Context(), func() { g.busy.Add(-1) })
+	}
 }
 
 func (g *gateway) awaitIdle(ctx context.Context) bool {

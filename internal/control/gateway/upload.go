@@ -5,9 +5,11 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -29,23 +31,36 @@ type upload struct {
 	read, broken atomic.Bool
 	done         chan struct{}
 	err          error // Set before done is closed.
+	ending       sync.Once
 }
 
-// startUpload sends r with the client's own body. The one that the proxy gave it ends with the reply.
-func startUpload(l *line, r *http.Request, body io.Reader) *upload {
+// newUpload takes the client's own body. The one that the proxy gave r ends with the reply.
+func newUpload(r *http.Request, body io.Reader) *upload {
 	u := &upload{body: body, moved: make(chan struct{}, 1), done: make(chan struct{})}
-	out := *r
-	if r.Body == nil {
-		u.read.Store(true)
-	} else {
+	u.read.Store(r.Body == nil)
+	return u
+}
+
+// end says that all has been written, or why it never will be. Only its first call counts.
+func (u *upload) end(err error) {
+	u.ending.Do(func() {
+		u.err = err
+		close(u.done)
+	})
+}
+
+// startUpload sends r in HTTP/1.
+func startUpload(l *line, r *http.Request, body io.Reader) *upload {
+	u, out := newUpload(r, body), *r
+	if r.Body != nil {
 		out.Body = io.NopCloser(u)
 	}
 	go func() {
-		defer close(u.done)
-		// If the actor has only stopped reading, its reply may still come.
-		if u.err = l.send(&out); u.broken.Load() {
+		err := l.send(&out)
+		if u.broken.Load() { // If the actor has only stopped reading, its reply may still come.
 			tunnel.Abort(l.Pipe)
 		}
+		u.end(err)
 	}()
 	return u
 }
@@ -64,14 +79,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (u *upload) delivered() bool {
-	select {
-	case <-u.done:
-		return u.err == nil
-	default:
-		return false
-	}
-}
+func (u *upload) delivered() bool { return chans.IsClosed(u.done) && u.err == nil }
 
 // await reports whether the upload ends before it has stood still for so long.
 func (u *upload) await(patience time.Duration) bool {
@@ -86,11 +94,17 @@ func (u *upload) await(patience time.Duration) bool {
 	}
 }
 
+// unread reports whether some of the request's body has yet to be read. A connection of HTTP/1 must not go back
+// to the server in that state: after a failed read, the server takes the rest for the next request.
+func (x *exchange) unread() bool {
+	return x.r.ContentLength != 0 && (x.upload == nil || !x.upload.read.Load())
+}
+
 // editEarlyReply makes a reply that has overtaken its request tell the client truly whether to send on.
 func (x *exchange) editEarlyReply(res *http.Response) {
 	switch {
 	case res.StatusCode >= http.StatusMultipleChoices:
-		if res.Close {
+		if res.Close || x.stream != nil { // In HTTP/2 a refusal ends the upload.
 			x.announceClose()
 		}
 	case x.r.ProtoMajor != 1:
@@ -111,32 +125,44 @@ func (x *exchange) announceClose() {
 // finish follows a whole reply. It passes on the rest of the request, since a server may answer first and read on.
 // A client whose bytes are dropped has had a refusal, or loses its connection.
 func (x *exchange) finish() {
-	if x.line == nil {
+	if x.upload == nil {
 		return
 	}
-	if x.reply == nil || !x.heed() {
+	if x.reply == nil || x.line != nil && !x.heed() || x.stream != nil && endsCall(x.reply) {
 		x.drop()
 		x.dismiss(false, false)
 		return
 	}
-	x.line.listen()
+	if x.line != nil {
+		x.line.listen()
+	}
 	ended := !x.upload.delivered() && x.awaitUpload()
 	delivered, wanted := x.upload.delivered(), x.wanted()
-	if delivered && x.r.ContentLength != 0 {
-		x.gateway.flush(x.line.Pipe)
-	}
-	if !delivered {
-		tunnel.Abort(x.line.Pipe)
-	}
-	if delivered && x.inStep() {
-		x.place.idle.keep(x.line)
-	} else {
-		x.line.Close()
-	}
+	x.release(delivered)
 	if !delivered {
 		x.dismiss(wanted, ended)
 	} else if ended {
 		panic(http.ErrAbortHandler)
+	}
+}
+
+// release ends the use of the stream or the line. An actor that lacks some of the request sees a reset.
+func (x *exchange) release(delivered bool) {
+	if x.stream != nil {
+		x.stream.close()
+		return
+	}
+	if !delivered {
+		tunnel.Abort(x.line.Pipe)
+		return
+	}
+	if x.r.ContentLength != 0 {
+		x.gateway.outlast(x.line)
+	}
+	if x.inStep() {
+		x.place.idle.keep(x.line)
+	} else {
+		x.line.Close()
 	}
 }
 
@@ -157,15 +183,6 @@ func bodiless(status int) bool {
 	return status == http.StatusNoContent || status == http.StatusNotModified
 }
 
-// flush keeps a gateway that is stopping until the worker has what was written to pipe.
-func (g *gateway) flush(pipe *tunnel.Pipe) {
-	g.busy.Add(1)
-	go func() {
-		defer g.busy.Add(-1)
-		pipe.Flush()
-	}()
-}
-
 // awaitUpload reports whether it has ended the reply behind the server's back.
 func (x *exchange) awaitUpload() (ended bool) {
 	_ = http.NewResponseController(x.w).Flush() // If the client has left, the upload fails.
@@ -174,16 +191,23 @@ func (x *exchange) awaitUpload() (ended bool) {
 	case x.r.ProtoMajor == 1:
 		ended = x.endReply()
 		x.upload.await(maxStall)
-	case x.wanted():
+	case x.reply.StatusCode < http.StatusMultipleChoices:
 		x.upload.await(streamHold)
 	}
 	return ended
 }
 
 // wanted reports whether the client could take the reply to mean that the actor reads its upload.
-// An HTTP/2 client is told to stop sending if the actor has closed its connection.
+// An HTTP/2 client is told to stop sending if the actor has closed its connection or its stream.
 func (x *exchange) wanted() bool {
-	return x.reply.StatusCode < http.StatusMultipleChoices && (x.r.ProtoMajor == 1 || x.upload.read.Load() || !x.line.hasSpoken())
+	switch {
+	case x.reply.StatusCode >= http.StatusMultipleChoices:
+		return false
+	case x.stream != nil:
+		return !chans.IsClosed(x.upload.done) || x.stream.conn.Err() != nil
+	default:
+		return x.r.ProtoMajor == 1 || x.upload.read.Load() || !x.line.hasSpoken()
+	}
 }
 
 // endReply marks the end of an HTTP/1 reply of unknown length, which the server does only once it has given up the request.
@@ -215,12 +239,12 @@ func (x *exchange) dismiss(wanted, ended bool) {
 	if x.r.ProtoMajor == 1 {
 		control := http.NewResponseController(x.w)
 		_ = control.Flush() // It is being dismissed anyway.
-		if !ended {
-			x.endReply()
-		}
+		ended = ended || x.endReply()
 		if !wanted { // A client that sends all before it reads gets a moment to come to the refusal.
 			_ = control.SetReadDeadline(time.Now().Add(endHold))
-			_, _ = io.Copy(io.Discard, x.r.Body)
+			if _, err := io.Copy(io.Discard, x.upload); err == nil && !ended && control.SetReadDeadline(time.Time{}) == nil {
+				return // The body has ended, so the next byte begins a request.
+			}
 		}
 		clientOf(x.r).conn.Close() // The server would first read on.
 	}

@@ -34,10 +34,11 @@ type exchange struct {
 	// repeated says that a server of HTTP/2 has been sent the request in HTTP/1.
 	repeated bool
 
-	// These are set once the request has begun to leave, all but place only in HTTP/1.
+	// These are set once the request has begun to leave: line and heed in HTTP/1, and stream in HTTP/2.
 	place  *place
-	line   *line
 	upload *upload
+	stream *stream
+	line   *line
 	// heed stops the client's leaving from ending the line, and reports whether it has not done so.
 	heed func() bool
 
@@ -52,17 +53,14 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
 	present, certain, stop := g.watchClient(r)
 	defer stop()
-	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin, certain: certain, body: body{source: r.Body, interrupt: r.Body.Close}}
-	if r.ProtoMajor == 1 { // Its Close would wait for the client.
-		x.body.interrupt = func() error { return clientOf(r).conn.SetReadDeadline(time.Unix(1, 0)) }
-	}
+	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin, certain: certain, body: body{source: r.Body}}
 	x.proxy = httputil.ReverseProxy{
 		Rewrite: x.rewrite, Transport: x, ModifyResponse: x.editReply,
 		BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond, ErrorLog: g.log,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if !errors.Is(err, errSwitched) {
 				x.reply = nil
-				if x.upload != nil && !x.upload.read.Load() {
+				if x.unread() {
 					x.announceClose()
 				}
 				g.fail(w, r, err)
@@ -76,7 +74,7 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 		}
 		x.drop() // The proxy has panicked.
 		// Only the connection's end ends a reply of HTTP/1.0, and the server would first wait for the rest of an upload.
-		if !r.ProtoAtLeast(1, 1) || r.ProtoMajor == 1 && x.upload != nil && !x.upload.read.Load() {
+		if !r.ProtoAtLeast(1, 1) || r.ProtoMajor == 1 && x.unread() {
 			tunnel.Abort(clientOf(r).conn)
 		}
 	}()
@@ -194,9 +192,11 @@ func (x *exchange) hangUp() {
 	x.line.Close()
 }
 
-// drop gives up the line, if there is one.
+// drop gives up the stream or the line, if there is one.
 func (x *exchange) drop() {
-	if x.line != nil && x.heed() {
+	if x.stream != nil {
+		x.stream.close()
+	} else if x.line != nil && x.heed() {
 		x.hangUp()
 	}
 }
@@ -222,7 +222,7 @@ func (x *exchange) editReply(res *http.Response) error {
 	if res.ContentLength == 0 { // A status of gRPC without a body must come in the frame that ends the stream.
 		x.proxy.FlushInterval = 0
 	}
-	if x.upload != nil && !x.upload.read.Load() {
+	if x.unread() {
 		x.editEarlyReply(res)
 	}
 	return nil
