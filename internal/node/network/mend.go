@@ -44,8 +44,8 @@ func (n *Node) mendRules() error {
 		if err != nil {
 			return err
 		}
-		if !has(table()) {
-			slog.Warn("something has removed the table inet stet from nftables: putting it back")
+		if !has(table()) || !has(timeoutTable()) {
+			slog.Warn("something has removed a table of Stet's from nftables: putting it back")
 			return n.installAll()
 		}
 		for slot, r := range n.restricted {

@@ -72,17 +72,6 @@ func namedSet(slot int) *nftables.Set {
 	return &nftables.Set{Table: linkTable(slot), Name: "named", KeyType: nftables.TypeIPAddr}
 }
 
-func addAddresses(conn *nftables.Conn, set *nftables.Set, addrs []netip.Addr) (err error) {
-	for some := range slices.Chunk(addrs, 1024) { // A netlink attribute holds 64 KiB.
-		elements := make([]nftables.SetElement, len(some))
-		for i, addr := range some {
-			elements[i].Key = addr.AsSlice()
-		}
-		err = errors.Join(err, conn.SetAddElements(set, elements))
-	}
-	return err
-}
-
 func (n *Node) relaysOnly(id string) bool {
 	n.mu.Lock()
 	slot := n.links[id]
@@ -130,11 +119,7 @@ func (r restriction) install(slot int) error {
 		}
 		rule(outbound, matchProto(unix.IPPROTO_TCP), matchTransport(2, 0, 53), checked, rejectTCP)
 		rule(outbound, matchProto(unix.IPPROTO_UDP), matchTransport(2, 0, 53), checked, rejectOther)
-		rule(outbound, exprs{
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Destination, Len: 4},
-			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
-			&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name},
-		})
+		rule(outbound, matchDestinations(set), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
 	}
 	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, rejectTCP)
 	rule(outbound, checked, rejectOther)

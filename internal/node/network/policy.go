@@ -22,33 +22,25 @@ func prefixes(list ...string) (out []netip.Prefix) {
 }
 
 type verdict struct {
-	to    netip.Prefix
+	// name is that of the set in nftables.
+	name  string
+	to    []netip.Prefix
 	allow bool
 }
 
-// policy lists verdicts on destinations. The first that matches holds.
-func (c Config) policy() (out []verdict) {
-	add := func(allow bool, list []netip.Prefix) {
-		for _, p := range list {
-			out = append(out, verdict{p.Masked(), allow})
-		}
-	}
-	add(false, never)
-	add(false, c.Deny)
-	add(true, c.Allow)
-	add(false, private)
-	add(true, prefixes("0.0.0.0/0"))
-	return out
+// policy lists verdicts on destinations. The first that matches holds, and what none matches is allowed.
+func (c Config) policy() []verdict {
+	return []verdict{{"closed", never, false}, {"denied", c.Deny, false}, {"allowed", c.Allow, true}, {"private", private, false}}
 }
 
 // Permits reports whether actors may send to addr, unless it is the host's own.
 func (c Config) Permits(addr netip.Addr) bool {
 	for _, v := range c.policy() {
-		if v.to.Contains(addr) {
+		if covers(v.to, addr) {
 			return v.allow
 		}
 	}
-	return false
+	return addr.Is4()
 }
 
 // Validate refuses ranges that could have no effect.

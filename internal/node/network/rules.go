@@ -26,7 +26,12 @@ func table() *nftables.Table {
 // installRules replaces the table in the calling thread's namespace at once. It removes the table old, and fails if that is missing.
 func (n *Node) installRules(old *nftables.Table) error {
 	c, dns, intercept := n.config, n.dns, n.interceptor
-	conn, t := new(nftables.Conn), table()
+	conn, err := connForRanges(len(c.Deny) + len(c.Allow))
+	if err != nil {
+		return err
+	}
+	t := table()
+	addTimeouts(conn)
 	conn.DelTable(old)
 	conn.AddTable(t)
 	conn.DelTable(t)
@@ -100,16 +105,21 @@ func (n *Node) installRules(old *nftables.Table) error {
 
 	policy := chain("policy", "", nil, 0)
 	for _, v := range c.policy() {
-		if v.allow {
-			policy(ipv4, MatchAddr(Destination, v.to), accept)
+		listed, err := addRanges(conn, t, v.name, v.to)
+		if err != nil {
+			return err
+		} else if v.allow {
+			policy(ipv4, listed, accept)
 		} else {
-			policy(ipv4, MatchAddr(Destination, v.to), refuse)
+			policy(ipv4, listed, refuse)
 		}
 	}
+	policy(ipv4, accept)
 	rule = chain("forward", nftables.ChainTypeFilter, nftables.ChainHookForward, *nftables.ChainPriorityFilter)
 	// Masquerading skips an invalid packet, which would leave with the link's address.
 	rule(fromActor, matchState(expr.CtStateBitINVALID), drop)
 	rule(crowded, refuse)
+	rule(fromActor, matchProto(unix.IPPROTO_TCP), matchSYN(), clampMSS)
 	rule(fromActor, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "policy"}})
 	rule(toActor, matchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED), accept)
 	rule(toActor, drop)
@@ -145,6 +155,14 @@ var (
 	rejectTCP   = exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}
 	rejectOther = exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}}
 )
+
+// clampMSS lowers the segment size that a SYN offers to what fits the host's route. An actor's own link
+// is the same on every host, and a network may drop larger packets without a word.
+var clampMSS = exprs{
+	&expr.Rt{Register: 1, Key: expr.RtTCPMSS},
+	&expr.Byteorder{SourceRegister: 1, DestRegister: 1, Op: expr.ByteorderHton, Len: 2, Size: 2},
+	&expr.Exthdr{SourceRegister: 1, Op: expr.ExthdrOpTcpopt, Type: unix.TCP_MAXSEG, Offset: 2, Len: 2},
+}
 
 func matchMark(mark uint32) exprs {
 	return matchMeta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)

@@ -1,0 +1,73 @@
+package network
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/mdlayher/netlink"
+)
+
+// Lists of addresses go into sets. The kernel answers each rule of a batch, and a hundred answers overflow the socket.
+
+// connForRanges returns a connection whose batch has room for so many ranges beside the worker's rules.
+func connForRanges(n int) (*nftables.Conn, error) {
+	const forRules, forEach = 128 << 10, 64
+	return nftables.New(nftables.WithSockOptions(func(c *netlink.Conn) error { return c.SetWriteBuffer(forRules + n*forEach) }))
+}
+
+// addRanges adds a set of IPv4 ranges, which may overlap. It returns what matches the packets for them.
+func addRanges(conn *nftables.Conn, t *nftables.Table, name string, ranges []netip.Prefix) (exprs, error) {
+	masked := make([]netip.Prefix, len(ranges))
+	for i, p := range ranges {
+		masked[i] = p.Masked()
+	}
+	slices.SortFunc(masked, netip.Prefix.Compare)
+	// The kernel wants each interval's first address, and the one after its last.
+	var edges []uint64
+	for _, p := range masked {
+		start := uint64(binary.BigEndian.Uint32(p.Addr().AsSlice()))
+		end := start + 1<<(32-p.Bits())
+		if last := len(edges) - 1; last > 0 && start <= edges[last] {
+			edges[last] = max(edges[last], end)
+		} else {
+			edges = append(edges, start, end)
+		}
+	}
+	var elements []nftables.SetElement
+	for i, edge := range edges {
+		if edge <= math.MaxUint32 {
+			elements = append(elements, nftables.SetElement{Key: binary.BigEndian.AppendUint32(nil, uint32(edge)), IntervalEnd: i%2 == 1})
+		}
+	}
+	set := &nftables.Set{Table: t, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
+	err := errors.Join(conn.AddSet(set, nil), addElements(conn, set, elements))
+	return matchDestinations(set), err
+}
+
+func addAddresses(conn *nftables.Conn, set *nftables.Set, addrs []netip.Addr) error {
+	elements := make([]nftables.SetElement, len(addrs))
+	for i, addr := range addrs {
+		elements[i].Key = addr.AsSlice()
+	}
+	return addElements(conn, set, elements)
+}
+
+func addElements(conn *nftables.Conn, set *nftables.Set, elements []nftables.SetElement) (err error) {
+	for some := range slices.Chunk(elements, 1024) { // A netlink attribute holds 64 KiB.
+		err = errors.Join(err, conn.SetAddElements(set, some))
+	}
+	return err
+}
+
+// matchDestinations matches IPv4 packets for the addresses in a set that has been added.
+func matchDestinations(set *nftables.Set) exprs {
+	return exprs{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Destination, Len: 4},
+		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
+	}
+}
