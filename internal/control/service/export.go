@@ -56,6 +56,10 @@ func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.Exp
 		return err
 	}
 	defer free()
+	key, err := svc.signers.signingKey(ctx)
+	if err != nil {
+		return err
+	}
 	seen, generation, err := svc.choose(ctx, req.Msg)
 	if err != nil {
 		return err
@@ -75,7 +79,7 @@ func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.Exp
 	}()
 	var v version.Version
 	svc.creator.term.Read(func(state leader.State) { v = state.Version() })
-	return export.Write(ctx, exportStream{stream, k.Generation}, svc.config.Keys.SigningKey(), v, svc.config.Repo, svc.config.HostFiles, h, k)
+	return export.Write(ctx, exportStream{stream, k.Generation}, key, v, svc.config.Repo, svc.config.HostFiles, h, k)
 }
 
 // choose returns the head and the generation to export.

@@ -2,9 +2,11 @@ package service
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"regexp"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -13,12 +15,16 @@ import (
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
-// signersPrefix begins a key for each other cluster whose exports tenants may import.
+// signersPrefix begins a key for each signer whose exports tenants may import, besides the cluster's keys.
 const signersPrefix = "access/signers/"
 
 var signerPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// ownSigner signs this process's exports while the cluster has no key. Its private half is stored nowhere.
+var ownSigner = sync.OnceValues(keyring.NewSigner)
 
 // A keyService describes the cluster's key, and knows whose signatures it trusts.
 type keyService struct {
@@ -50,12 +56,29 @@ func (svc keyService) TrustSigner(ctx context.Context, req *connect.Request[v1.T
 	return once(ctx, svc.term, req.Msg, func(*request.Attempt) (*v1.TrustSignerResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		key := signersPrefix + req.Msg.Signer
 		if req.Msg.Revoke {
-			return &v1.TrustSignerResponse{}, svc.config.Store.Delete(ctx, key)
+			return &v1.TrustSignerResponse{}, svc.config.Store.Delete(ctx, signersPrefix+req.Msg.Signer)
 		}
-		return &v1.TrustSignerResponse{}, svc.config.Repo.Packs.Overwrite(ctx, key, []byte("true"))
+		return &v1.TrustSignerResponse{}, svc.trust(ctx, req.Msg.Signer)
 	})
+}
+
+func (svc keyService) trust(ctx context.Context, signer string) error {
+	return svc.config.Repo.Packs.Overwrite(ctx, signersPrefix+signer, []byte("true"))
+}
+
+// signingKey returns a key whose signer [keyService.checkTrusted] accepts, also under any later leader.
+func (svc keyService) signingKey(ctx context.Context) (ed25519.PrivateKey, error) {
+	if err := svc.term.Keys.Await(ctx); err != nil {
+		return nil, rpc.Errorf(connect.CodeUnavailable, "the leader has yet to read the cluster's key from the store: %w", err)
+	}
+	if key, ok := svc.config.Keys.SigningKey(); ok {
+		return key, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	key, signer := ownSigner()
+	return key, svc.trust(ctx, signer)
 }
 
 // checkTrusted refuses a file that a tenant may have made up. A worker's kernel would mount the file system in it.

@@ -13,12 +13,18 @@ func (k Key) signingKey() ed25519.PrivateKey {
 
 func (k Key) signer() string { return hex.EncodeToString(k.signingKey().Public().(ed25519.PublicKey)) }
 
-// SigningKey returns the key with which the cluster signs its exports. With none in use it is a random one, which nobody trusts.
-func (c *Cluster) SigningKey() ed25519.PrivateKey {
+// SigningKey returns the key with which the cluster signs its exports. It reports false if no key is in use.
+func (c *Cluster) SigningKey() (ed25519.PrivateKey, bool) {
 	if k := c.inUse.Load(); k != nil {
-		return k.signingKey()
+		return k.signingKey(), true
 	}
-	return NewKey(0).signingKey()
+	return nil, false
+}
+
+// NewSigner returns a random key for exports, and its signer.
+func NewSigner() (ed25519.PrivateKey, string) {
+	k := NewKey(0)
+	return k.signingKey(), k.signer()
 }
 
 // Signer returns the public half of [Cluster.SigningKey] in hexadecimal, or "" if no key is in use.
