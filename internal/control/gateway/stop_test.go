@@ -22,7 +22,7 @@ func dialStoppable(t *testing.T, app func(net.Conn, *http.Request)) (_ *gateway,
 	stopped := make(chan error, 1)
 	go func() { stopped <- g.serveUsers(ctx, l, nil, time.Nanosecond) }()
 	conn, _ := dial(t, server)
-	return g, conn, func() { cancel(); <-stopped }
+	return g, conn, func() { cancel(); <-stopped } //nolint:errcheck // It has none at a stop.
 }
 
 func TestAStoppingGatewayResetsAClientThatIsBehind(t *testing.T) {

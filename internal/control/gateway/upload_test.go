@@ -88,7 +88,7 @@ var uploaders = map[string]uploader{
 		return httputil.NewChunkedWriter(conn), func() error { _, err := fmt.Fprint(conn, "0\r\n\r\n"); return err }
 	},
 	"HTTP/2": func(t *testing.T, gateway *httptest.Server, _ int) (io.Writer, func() error) {
-		res, w := postByHTTP2(t, gateway) //nolint:bodyclose // The test's end does.
+		res, w := postByHTTP2(t, gateway)
 		return w, func() error { w.Close(); _, err := io.ReadAll(res.Body); return err }
 	},
 }
