@@ -19,3 +19,16 @@ func TestAForkKnowsItsOldestAncestorsName(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkThatReturnsToItsFirstTenantHasCrossedTenants(t *testing.T) {
+	_, repo, a := newActor(t)
+	a.save(t)
+	parent := "a"
+	for _, name := range []string{"acme/b", "c", "d"} {
+		head, err := repo.Heads.Fork(bg, parent, 0, spec.Bare(name), spec.Actor{Name: name})
+		if must(t, err); spec.Tenant(head.FirstName) == spec.Tenant(name) {
+			t.Errorf("%s descends from %s, so its tenant may export it", name, head.FirstName)
+		}
+		parent = head.ID
+	}
+}

@@ -61,6 +61,9 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	}
 	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: holder, Recovery: parent.Recovery, Needs: m.Needs, Footprint: m.Footprint, Generation: max(source.Generation, m.Generation) - 1}
 	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
+	if from := spec.Tenant(parent.Spec.Name); from != spec.Tenant(actor.Name) {
+		child.FirstName = spec.Qualify(from, spec.Bare(child.FirstName))
+	}
 	child.Push(Kept{CutAt: m.CutAt, Manifest: source.Manifest, Afresh: source.Afresh})
 	keys, err := t.cluster().Fork(newID, parent.ID, parent.Keys, m.Reads(source.Manifest))
 	if err = cmp.Or(err, t.setKeys(&child, keys)); err != nil {

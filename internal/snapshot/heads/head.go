@@ -97,6 +97,7 @@ type Head struct {
 	// Parent is the actor whose objects this fork still shares.
 	Parent string `json:"parent,omitempty"`
 	// FirstName is that of a fork's oldest known ancestor, which its programs may still hold as their host's.
+	// Its tenant is the last that the line has left, so it differs from the actor's exactly if the blocks have crossed tenants.
 	FirstName string `json:"first_name,omitempty"`
 	// Pins are the generations that forks of this actor still share.
 	Pins []Pin `json:"pins,omitempty"`
