@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,10 +19,31 @@ func (a *app) quota() *cobra.Command {
 		actors         int64
 		memory, stored config.Size
 	)
-	set := &cobra.Command{
-		Use: "set TENANT", Short: "Replace a tenant's limits; one that is not given is lifted", Args: arguments(1, 1),
+	var set *cobra.Command
+	set = &cobra.Command{
+		Use: "set TENANT", Short: "Change the limits that are given; 0 lifts one, and no flag lifts all", Args: arguments(1, 1),
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
-			q, err := c.SetQuota(ctx, args[0], &v1.Amounts{Actors: actors, MemoryBytes: int64(memory), StoredBytes: int64(stored)})
+			quotas, err := c.Quotas(ctx)
+			if err != nil {
+				return err
+			}
+			var old *v1.Amounts
+			for _, q := range quotas {
+				if q.Tenant == args[0] && slices.ContainsFunc([]string{"actors", "memory", "stored"}, set.Flags().Changed) {
+					old = q.Limit
+				}
+			}
+			choose := func(flag string, given, kept int64) int64 {
+				if set.Flags().Changed(flag) {
+					return given
+				}
+				return kept
+			}
+			q, err := c.SetQuota(ctx, args[0], &v1.Amounts{
+				Actors:      choose("actors", actors, old.GetActors()),
+				MemoryBytes: choose("memory", int64(memory), old.GetMemoryBytes()),
+				StoredBytes: choose("stored", int64(stored), old.GetStoredBytes()),
+			})
 			if err != nil {
 				return err
 			}
