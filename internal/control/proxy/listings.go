@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 const (
@@ -57,13 +58,5 @@ func costOf(f *v1.File) int {
 	return cost
 }
 
-// textCost counts the copies of text that encoding makes, in which JSON takes six bytes for a control character.
-func textCost(text string) int {
-	size := len(text)
-	for i := range len(text) {
-		if text[i] < ' ' || text[i] == '"' || text[i] == '\\' {
-			size += 5
-		}
-	}
-	return 2 * size
-}
+// textCost counts the copies of text that encoding makes.
+func textCost(text string) int { return 2 * wire.JSONSize(text) }

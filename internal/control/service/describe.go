@@ -32,16 +32,21 @@ const (
 	defaultPage, maxPage = 500, 1000
 	// maxLooked bounds the actors that one page filters, so that renewals of leases do not wait.
 	maxLooked = 10 * maxPage
+	// maxPageText ends a page of actors with long commands or many labels.
+	maxPageText = 2 << 20
+	// So many listings and checks of tenants go on at once.
+	maxListings, maxChecks = 64, 16
 	// describeTimeout bounds the wait for workers, and then for the store.
 	describeTimeout = 2 * time.Second
 )
 
 // A describeService tells users about their actors.
 type describeService struct {
-	term      *leader.Term
-	repo      *snapshot.Repo
-	clients   *peer.Clients
-	hostFiles fsck.HostFiles
+	term             *leader.Term
+	repo             *snapshot.Repo
+	clients          *peer.Clients
+	hostFiles        fsck.HostFiles
+	listings, checks *shares
 }
 
 // List implements the API.
@@ -53,23 +58,39 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
 		return nil, err
 	}
+	free, err := svc.listings.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer free()
 	var views []placement.View
 	res := &v1.ListResponse{}
 	svc.term.Read(func(s leader.State) {
-		last, looked := "", 0
+		last, looked, text := "", 0, 0
 		for v := range s.Actors(caller.Tenant(ctx), req.Msg.PageToken, !caller.IsTenant(ctx)) {
-			if len(views) == size || looked == maxLooked {
+			if len(views) == size || looked == maxLooked || text >= maxPageText {
 				res.NextPageToken = strings.TrimPrefix(last, spec.Qualify(caller.Tenant(ctx), ""))
 				return
 			}
 			last, looked = v.Spec.Name, looked+1
 			if v.Spec.HasLabels(req.Msg.Labels) {
-				views = append(views, v)
+				views, text = append(views, v), text+textOf(v.Spec)
 			}
 		}
 	})
 	res.Actors = svc.describe(ctx, views...)
 	return connect.NewResponse(res), ctx.Err()
+}
+
+// textOf returns about how many bytes of JSON the parts of a spec take whose length a tenant chooses.
+func textOf(a spec.Actor) (size int) {
+	for _, arg := range a.Args {
+		size += wire.JSONSize(arg) + len(`"", `)
+	}
+	for key, value := range a.Labels {
+		size += wire.JSONSize(key) + wire.JSONSize(value)
+	}
+	return size
 }
 
 // Inspect implements the API.
@@ -215,6 +236,11 @@ func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.Ch
 	} else if err != nil {
 		return nil, err
 	}
+	free, err := svc.checks.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer free()
 	r, err := fsck.New(svc.repo.Packs, svc.hostFiles).Check(ctx, h.ID)
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.ReadBytes), Problems: r.Problems}), err
 }

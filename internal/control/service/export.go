@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
@@ -31,27 +30,16 @@ type exportService struct {
 	config  Config
 	creator createService
 	signers keyService
-	places  *fair.Places
+	places  *shares
 	// importing has a key for each tenant.
 	importing *keylock.Map
 }
 
-// takePlace waits for the caller's turn at a transfer. The caller must call free.
-func (svc exportService) takePlace(ctx context.Context) (free func(), _ error) {
-	for began := time.Now(); time.Since(began) < patience; {
-		if free = svc.places.Try(caller.Tenant(ctx)); free != nil {
-			return free, nil
-		}
-		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
-			return nil, err
-		}
-	}
-	return nil, rpc.Errorf(connect.CodeResourceExhausted, "too many exports and imports are under way: wait for some to end")
-}
-
 // Export implements the API.
 func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.ExportRequest], stream *connect.ServerStream[v1.ExportResponse]) error {
-	free, err := svc.takePlace(ctx)
+	client := &transfer{shares: svc.places}
+	defer client.calls.Wait()
+	free, err := svc.places.take(ctx)
 	if err != nil {
 		return err
 	}
@@ -79,7 +67,7 @@ func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.Exp
 	}()
 	var v version.Version
 	svc.creator.term.Read(func(state leader.State) { v = state.Version() })
-	return export.Write(ctx, exportStream{stream, k.Generation}, key, v, svc.config.Repo, svc.config.HostFiles, h, k)
+	return export.Write(ctx, exportStream{client, stream, k.Generation}, key, v, svc.config.Repo, svc.config.HostFiles, h, k)
 }
 
 // choose returns the head and the generation to export.
@@ -126,10 +114,12 @@ func (svc exportService) unpin(id, reader string) {
 }
 
 type exportStream struct {
+	client     *transfer
 	stream     *connect.ServerStream[v1.ExportResponse]
 	generation uint64
 }
 
 func (s exportStream) Write(p []byte) (int, error) {
-	return len(p), s.stream.Send(&v1.ExportResponse{Generation: s.generation, Data: p})
+	m := &v1.ExportResponse{Generation: s.generation, Data: slices.Clone(p)} // The send may outlast the write.
+	return len(p), s.client.do(func() error { return s.stream.Send(m) })
 }

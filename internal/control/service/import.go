@@ -28,7 +28,9 @@ func (svc exportService) Import(ctx context.Context, stream *connect.ClientStrea
 	if !stream.Receive() {
 		return nil, cmp.Or(stream.Err(), rpc.Errorf(connect.CodeInvalidArgument, "the stream is empty: send a name first"))
 	}
-	req, file := &v1.ImportRequest{Name: stream.Msg().Name, RequestId: stream.Msg().RequestId}, &importStream{stream, stream.Msg().Data}
+	client := &transfer{shares: svc.places}
+	defer client.calls.Wait()
+	req, file := &v1.ImportRequest{Name: stream.Msg().Name, RequestId: stream.Msg().RequestId}, &importStream{client, stream, stream.Msg().Data}
 	return once(ctx, svc.creator.term, req, func(try *request.Attempt) (res *v1.ImportResponse, err error) {
 		if res = (&v1.ImportResponse{}); try.Earlier != nil {
 			res.Actor, err = svc.creator.awaitStart(ctx, try.Earlier.Actor)
@@ -73,7 +75,7 @@ func (svc exportService) importOnce(ctx context.Context, try *request.Attempt, r
 	actor.Sooner = actor.Sooner && svc.creator.ownStore
 	return svc.creator.create(ctx, try, actor, creation{requestID: req.RequestId}, func(id string, actor spec.Actor) error {
 		defer end()
-		free, err := svc.takePlace(ctx)
+		free, err := svc.places.take(ctx)
 		if err != nil {
 			return err
 		}
@@ -117,21 +119,28 @@ func (svc exportService) open(ctx context.Context, file io.Reader) (*export.Read
 
 // An importStream reads the data of a stream of requests. The file shows by itself whether it is whole.
 type importStream struct {
+	client *transfer
 	stream *connect.ClientStream[v1.ImportRequest]
 	data   []byte
 }
 
 func (s *importStream) Read(p []byte) (int, error) {
 	for len(s.data) == 0 {
-		if s.stream.Receive() {
-			s.data = s.stream.Msg().Data
-		} else if err := s.stream.Err(); err != nil { // The code is not a final one: a repetition may bring the whole.
-			return 0, rpc.Errorf(connect.CodeCanceled, "the upload was cut off: %v", err)
-		} else {
-			return 0, io.EOF
+		if err := s.client.do(s.receive); err != nil {
+			return 0, err
 		}
+		s.data = s.stream.Msg().Data
 	}
 	n := copy(p, s.data)
 	s.data = s.data[n:]
 	return n, nil
+}
+
+func (s *importStream) receive() error {
+	if s.stream.Receive() {
+		return nil
+	} else if err := s.stream.Err(); err != nil { // The code is not a final one: a repetition may bring the whole.
+		return rpc.Errorf(connect.CodeCanceled, "the upload was cut off: %v", err)
+	}
+	return io.EOF
 }

@@ -16,7 +16,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -101,7 +100,7 @@ func Start(t *leader.Term, config Config) *Services {
 	usage := &usageMeter{term: t, repo: repo}
 	quotas := &quotaService{term: t, store: config.Store, usage: usage}
 	room := roomKeeper{t, config, usage}
-	describer := describeService{t, repo, clients, config.HostFiles}
+	describer := describeService{t, repo, clients, config.HostFiles, newShares("listings", maxListings), newShares("checks", maxChecks)}
 	losses := lossFinder{t, describer}
 	lifecycle := lifecycleService{t, repo, describer, losses}
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
@@ -122,7 +121,7 @@ func Start(t *leader.Term, config Config) *Services {
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
 		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t},
 		createService: creator, keyService: keys, feedService: feedService{t, config.Store},
-		exportService: exportService{config, creator, keys, &fair.Places{Total: maxTransfers}, &keylock.Map{}},
+		exportService: exportService{config, creator, keys, newShares("exports and imports", maxTransfers), &keylock.Map{}},
 		updateService: updateService{t, repo, describer, losses, checkpoints},
 		drainService:  drainService{t, clients, losses},
 		Leases:        t.Leases(), Routes: t.Routes(), announcer: t.Members,
