@@ -76,7 +76,12 @@ func (s *Link) identify(h http.Handler) http.Handler {
 				return
 			}
 			c, ctx = holder, context.WithValue(ctx, voucherKey{}, voucher)
-			defer tokens.use(authorization, cancel)()
+			token, done := tokens.use(authorization, cancel)
+			defer done()
+			call := &vouchedCall{ResponseWriter: w, ReadCloser: r.Body, token: token}
+			if w, r = call, r.WithContext(ctx); r.ContentLength != 0 {
+				r.Body = call
+			}
 		case c.Role == "":
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnauthenticated, "no credentials: send a token as Authorization: Bearer SECRET, or show a certificate"))
 			return
@@ -121,7 +126,7 @@ func (s *Link) authenticate(ctx context.Context, authorization string) (_ caller
 
 // orRevoked replaces the failure of a call that has outlasted its credentials, or its tenant's share, with that cause.
 func orRevoked(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); err != nil && (connect.CodeOf(cause) == connect.CodeUnauthenticated || errors.Is(cause, errTooHeavy)) {
+	if cause := context.Cause(ctx); err != nil && (connect.CodeOf(cause) == connect.CodeUnauthenticated || errors.Is(cause, errTooHeavy) || errors.Is(cause, errUnconfirmed)) {
 		return cause
 	}
 	return err

@@ -2,6 +2,9 @@ package front
 
 import (
 	"context"
+	"io"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,7 +28,8 @@ func TestTheLeaderIsAskedOnceForAllCallsWithOneToken(t *testing.T) {
 		var dones []func()
 		call := func(secret string) context.Context {
 			ctx, cancel := context.WithCancelCause(t.Context())
-			dones = append(dones, tokens.use(secret, cancel))
+			_, done := tokens.use(secret, cancel)
+			dones = append(dones, done)
 			return ctx
 		}
 		var calls []context.Context
@@ -54,4 +58,33 @@ func TestTheLeaderIsAskedOnceForAllCallsWithOneToken(t *testing.T) {
 			t.Errorf("%d tokens are still watched", len(tokens.bySecret))
 		}
 	})
+}
+
+func TestACallPassesNothingWhileItsTokenIsUnconfirmed(t *testing.T) {
+	for outage, passes := range map[time.Duration]bool{unconfirmedLimit / 2: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			tokens := &tokensInUse{check: func(context.Context, string) error {
+				if time.Since(began) < outage {
+					return rpc.Errorf(connect.CodeUnavailable, "no leader")
+				}
+				return nil
+			}}
+			ctx, cancel := context.WithCancelCause(t.Context())
+			token, done := tokens.use("secret", cancel)
+			defer done()
+			call := &vouchedCall{ResponseWriter: httptest.NewRecorder(), ReadCloser: io.NopCloser(strings.NewReader("input")), token: token}
+			time.Sleep(vouchedFor + time.Millisecond)
+			for _, move := range []func([]byte) (int, error){call.Read, call.Write} {
+				go func() {
+					if n, _ := move(make([]byte, 1)); n > 0 != passes || passes && time.Since(began) < outage {
+						t.Errorf("%d bytes passed %v into an outage of %v", n, time.Since(began), outage)
+					}
+				}()
+			}
+			if time.Sleep(time.Minute); (ctx.Err() == nil) != passes {
+				t.Errorf("in an outage of %v the call has ended with %v", outage, ctx.Err())
+			}
+		})
+	}
 }
