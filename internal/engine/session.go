@@ -197,6 +197,15 @@ func (s *Session) Wait(ctx context.Context) (int, error) {
 // SignalGroup sends sig to the command's process group. It does nothing once the command has ended.
 // It calls note just before and just after, and no cut falls between the two.
 func (s *Session) SignalGroup(sig unix.Signal, note func(sent bool) error) error {
+	return s.signal(-s.pid, sig, note)
+}
+
+// KillFirst kills the command's first process, and none that it has started.
+func (s *Session) KillFirst() error {
+	return s.signal(s.pid, unix.SIGKILL, func(bool) error { return nil })
+}
+
+func (s *Session) signal(target pidns.ActorPID, sig unix.Signal, note func(sent bool) error) error {
 	return s.tree.inInit(s.tree.ctx, func(init *tracee.Process) error {
 		if chans.IsClosed(s.done) && (s.err == nil || errors.Is(s.err, errForgotten)) { // Else only the watch has ended.
 			return nil
@@ -204,7 +213,7 @@ func (s *Session) SignalGroup(sig unix.Signal, note func(sent bool) error) error
 		if err := note(false); err != nil {
 			return err
 		}
-		if _, err := init.Call(unix.SYS_KILL, -s.pid, int(sig)); err != nil && !errors.Is(err, unix.ESRCH) {
+		if _, err := init.Call(unix.SYS_KILL, target, int(sig)); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 		return note(true)

@@ -71,6 +71,11 @@ func (s *Session) ReadOutput(ctx context.Context, p []byte, deliver func(n int, 
 	})
 }
 
+// ReadAllOutput is ReadOutput, but goes on after the command's end for as long as a process holds the outputs.
+func (s *Session) ReadAllOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error {
+	return s.read(ctx, nil, p, deliver)
+}
+
 // read reads once from an output, and calls deliver before any pause can begin. It gives
 // io.EOF when the outputs have ended, or are empty after until is closed.
 func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, deliver func(n int, stderr bool) error) error {

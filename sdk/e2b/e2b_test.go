@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "github.com/stet-run/stet/api/e2b"
@@ -23,7 +24,8 @@ func TestProtocol(t *testing.T) {
 	t.Run("together", func(t *testing.T) {
 		for tenant, test := range map[string]func(*localtest.Cluster, user){
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
-			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort,
+			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
+			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
@@ -55,6 +57,71 @@ func testMove(c *localtest.Cluster, u user) {
 	u.want("POST /filesystem.Filesystem/GetWatcherEvents", watcher, 200, `{}`)
 	u.want("POST /files?path=/new/dir/b", "small", 200, "")
 	u.start("stat -c %U:%G a /new /new/dir /new/dir/b | uniq").want("user:user\nexit status 0")
+}
+
+func testCommands(_ *localtest.Cluster, u user) {
+	u = u.create("")
+	const afterExit = `while kill -0 $$ 2>/dev/null && ! grep -qs Z.*zombie /proc/$$/status; do sleep 0.05; done; sleep 0.2`
+	late := u.start(`{ ` + afterExit + `; echo late; } & exit 7`)
+	late.want("late\nexit status 7")
+	open(u, "Connect", &pb.Selection{Process: &pb.Selector{Pid: late.pid}}).want("exit status 7")
+
+	server := u.start(`{ ` + afterExit + `; echo up; sleep 1d; } &`)
+	server.want("up\n")
+	u.want("POST /process.Process/SendSignal", fmt.Sprintf(`{"process":{"pid":%d},"signal":"SIGNAL_SIGKILL"}`, server.pid), 200, "")
+	server.want("exit status 0")
+
+	brief := u
+	brief.header = map[string]string{"Connect-Timeout-Ms": "15000"}
+	open(u, "Connect", &pb.Selection{Process: &pb.Selector{Pid: brief.start("sleep 1d; echo paid").pid}}).want("exit status 137")
+}
+
+func testCleanUp(c *localtest.Cluster, u user) {
+	u = u.create(`{"envVars":{"PATH":"/opt/venv/bin"}}`)
+	for range 2 { // The second round finds a sleep only if the sandbox has outlived the first.
+		c.Run("exec", "cleanup/"+u.actor(), "--", "/bin/bash", "-c", `PATH=/usr/bin:/bin; cd /proc; until grep -qsx sleep [0-9]*/comm; do :; done
+			kill -9 $({ grep -lsxE 'sleep|sh' [0-9]*/comm; grep -las 'sl[e]ep.inf' [0-9]*/cmdline; } | cut -d/ -f1 | sort -u)`)
+	}
+	c.Run("checkpoint", "cleanup/"+u.actor())
+}
+
+func testACopysOwnSettings(c *localtest.Cluster, u user) {
+	u = u.create(`{"allow_internet_access":false}`)
+	c.Run("exec", "copy/"+u.actor(), "--", "sh", "-c", "sed -i s,/home/user,/tmp, /etc/passwd")
+	u.want("POST /sandboxes/{id}/snapshots", `{"name":"closed"}`, 201, "")
+	u.create(`{"templateID":"closed"}`).want("GET /sandboxes/{id}", "", 200, `"allowInternetAccess":false`)
+	u = u.create(`{"templateID":"closed","allow_internet_access":true}`)
+	u.want("GET /sandboxes/{id}", "", 200, `"allowInternetAccess":true`)
+	u.want("POST /files?path=~/a", "", 200, `"path":"/tmp/a"`)
+}
+
+func testConnectsShareAReboot(c *localtest.Cluster, u user) {
+	u = u.create("")
+	u.want("POST /sandboxes/{id}/pause", `{"memory":false}`, 204, "")
+	before := c.Inspect("reboot/" + u.actor()).Epoch
+	var connects sync.WaitGroup
+	for range 8 {
+		connects.Go(func() {
+			if status, answer := u.try("POST /sandboxes/{id}/connect", ""); status > http.StatusCreated {
+				u.t.Error(answer)
+			}
+		})
+	}
+	connects.Wait()
+	if after := c.Inspect("reboot/" + u.actor()).Epoch; after != before+1 {
+		u.t.Errorf("it went from epoch %d to %d", before, after)
+	}
+}
+
+func testASleeperIsNotPaused(c *localtest.Cluster, u user) {
+	c.Run("run", "--name", "dozy", "--idle-after", "1s", "--", "sleep", "infinity")
+	c.Run("update", "dozy", "--shared")
+	u = u.create(`{"templateID":"dozy"}`)
+	c.Await("sleeper/"+u.actor(), func(a localtest.Actor) bool { return a.State == "suspended" })
+	u.want("POST /sandboxes/{id}/timeout", `{"timeout":3600}`, 204, "")
+	u.start("true").want("exit status 0")
+	u.want("POST /sandboxes/{id}/pause", "", 204, "")
+	u.want("GET /sandboxes/{id}", "", 200, `"state":"paused"`)
 }
 
 func testFailover(c *localtest.Cluster, u user) {

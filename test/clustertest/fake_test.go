@@ -627,3 +627,9 @@ func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int
 	})
 	return cmp.Or(err, result)
 }
+
+func (s *fakeSession) KillFirst() error { return s.SignalGroup(syscall.SIGKILL, nil) }
+
+func (s *fakeSession) ReadAllOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
+	return s.ReadOutput(ctx, p, deliver)
+}

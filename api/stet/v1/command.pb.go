@@ -11,6 +11,7 @@ package stetv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -168,7 +169,12 @@ type StartCommandRequest struct {
 	// otherwise outlive its caller. Set it if nobody else knows the id. See journal/abandoned-commands.md.
 	Ephemeral bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	// For RunCommand: as in AttachCommandRequest, if the call is a repetition. A command of this request_id passes too.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	// Without a terminal, it ends only once no process holds its outputs, or it is killed. So it has what a `tee` or a job writes after its exit.
+	// It is off because a command that leaves a server behind would not end. See journal/bugs/e2b-commands.md.
+	AllOutput bool `protobuf:"varint,14,opt,name=all_output,json=allOutput,proto3" json:"all_output,omitempty"`
+	// If set, its first process is killed after so long. That counts anew after a move, a suspension or a worker's restart.
+	Timeout       *durationpb.Duration `protobuf:"bytes,15,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +296,20 @@ func (x *StartCommandRequest) GetEphemeral() bool {
 func (x *StartCommandRequest) GetStarted() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Started
+	}
+	return nil
+}
+
+func (x *StartCommandRequest) GetAllOutput() bool {
+	if x != nil {
+		return x.AllOutput
+	}
+	return false
+}
+
+func (x *StartCommandRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
 	}
 	return nil
 }
@@ -1038,7 +1058,7 @@ var File_stet_v1_command_proto protoreflect.FileDescriptor
 
 const file_stet_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x15stet/v1/command.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\x83\x02\n" +
+	"\x15stet/v1/command.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\x83\x02\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -1050,7 +1070,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"end_cursor\x18\b \x01(\tR\tendCursorB\f\n" +
 	"\n" +
-	"_exit_code\"\xf3\x02\n" +
+	"_exit_code\"\xc7\x03\n" +
 	"\x13StartCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1066,7 +1086,10 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	" \x01(\tR\x06cursor\x12\x18\n" +
 	"\adurable\x18\v \x01(\bR\adurable\x12\x1c\n" +
 	"\tephemeral\x18\f \x01(\bR\tephemeral\x124\n" +
-	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xa2\x01\n" +
+	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1d\n" +
+	"\n" +
+	"all_output\x18\x0e \x01(\bR\tallOutput\x123\n" +
+	"\atimeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xa2\x01\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -1162,41 +1185,43 @@ var file_stet_v1_command_proto_goTypes = []any{
 	(*SignalCommandRequest)(nil),  // 10: stet.v1.SignalCommandRequest
 	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 	(*TerminalSize)(nil),          // 12: stet.v1.TerminalSize
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
 }
 var file_stet_v1_command_proto_depIdxs = []int32{
 	11, // 0: stet.v1.Command.started:type_name -> google.protobuf.Timestamp
 	12, // 1: stet.v1.StartCommandRequest.terminal:type_name -> stet.v1.TerminalSize
 	11, // 2: stet.v1.StartCommandRequest.started:type_name -> google.protobuf.Timestamp
-	11, // 3: stet.v1.CommandRequest.started:type_name -> google.protobuf.Timestamp
-	11, // 4: stet.v1.AttachCommandRequest.started:type_name -> google.protobuf.Timestamp
-	0,  // 5: stet.v1.CommandEvent.attached:type_name -> stet.v1.Command
-	0,  // 6: stet.v1.ListCommandsResponse.commands:type_name -> stet.v1.Command
-	12, // 7: stet.v1.WriteCommandRequest.resize:type_name -> stet.v1.TerminalSize
-	11, // 8: stet.v1.WriteCommandRequest.started:type_name -> google.protobuf.Timestamp
-	11, // 9: stet.v1.SignalCommandRequest.started:type_name -> google.protobuf.Timestamp
-	1,  // 10: stet.v1.CommandService.StartCommand:input_type -> stet.v1.StartCommandRequest
-	1,  // 11: stet.v1.CommandService.RunCommand:input_type -> stet.v1.StartCommandRequest
-	3,  // 12: stet.v1.CommandService.AttachCommand:input_type -> stet.v1.AttachCommandRequest
-	2,  // 13: stet.v1.CommandService.HoldCommand:input_type -> stet.v1.CommandRequest
-	2,  // 14: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
-	6,  // 15: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
-	8,  // 16: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
-	10, // 17: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
-	2,  // 18: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
-	0,  // 19: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
-	4,  // 20: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
-	4,  // 21: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
-	0,  // 22: stet.v1.CommandService.HoldCommand:output_type -> stet.v1.Command
-	5,  // 23: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
-	7,  // 24: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
-	9,  // 25: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
-	0,  // 26: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
-	0,  // 27: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 3: stet.v1.StartCommandRequest.timeout:type_name -> google.protobuf.Duration
+	11, // 4: stet.v1.CommandRequest.started:type_name -> google.protobuf.Timestamp
+	11, // 5: stet.v1.AttachCommandRequest.started:type_name -> google.protobuf.Timestamp
+	0,  // 6: stet.v1.CommandEvent.attached:type_name -> stet.v1.Command
+	0,  // 7: stet.v1.ListCommandsResponse.commands:type_name -> stet.v1.Command
+	12, // 8: stet.v1.WriteCommandRequest.resize:type_name -> stet.v1.TerminalSize
+	11, // 9: stet.v1.WriteCommandRequest.started:type_name -> google.protobuf.Timestamp
+	11, // 10: stet.v1.SignalCommandRequest.started:type_name -> google.protobuf.Timestamp
+	1,  // 11: stet.v1.CommandService.StartCommand:input_type -> stet.v1.StartCommandRequest
+	1,  // 12: stet.v1.CommandService.RunCommand:input_type -> stet.v1.StartCommandRequest
+	3,  // 13: stet.v1.CommandService.AttachCommand:input_type -> stet.v1.AttachCommandRequest
+	2,  // 14: stet.v1.CommandService.HoldCommand:input_type -> stet.v1.CommandRequest
+	2,  // 15: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
+	6,  // 16: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
+	8,  // 17: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
+	10, // 18: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
+	2,  // 19: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
+	0,  // 20: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
+	4,  // 21: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
+	4,  // 22: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
+	0,  // 23: stet.v1.CommandService.HoldCommand:output_type -> stet.v1.Command
+	5,  // 24: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
+	7,  // 25: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
+	9,  // 26: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
+	0,  // 27: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
+	0,  // 28: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_command_proto_init() }

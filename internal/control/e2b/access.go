@@ -76,6 +76,8 @@ func (s *Server) withKey(serve func(tenant, *http.Request) (reply, error)) http.
 			answer, err := serve(t, r)
 			if err == nil {
 				answer.ServeHTTP(w, r)
+			} else if status, _ := problemOf(err); status >= http.StatusBadGateway {
+				address.BarRepetition(w, r)
 			}
 			return err
 		})

@@ -31,6 +31,9 @@ const (
 	maxForks                 = 100
 )
 
+// keepAliveScript is a sandbox's program. It outlives a clean-up of shells or of sleep, by name or by command line.
+const keepAliveScript = `trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done`
+
 // addUser makes the default user, unless there is one, and lets it use sudo.
 const addUser = `if ! grep -qs ^user: /etc/passwd; then
 	id=1000
@@ -168,7 +171,7 @@ func (t tenant) launch(ctx context.Context, template string, req *v1.ForkRequest
 		}
 	}
 	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{
-		Name: req.NewName, Image: image, Entrypoint: new(""), Args: []string{"sleep", "infinity"}, Env: req.Env, Labels: req.Labels,
+		Name: req.NewName, Image: image, Entrypoint: new(""), Args: []string{"/bin/sh", "-c", keepAliveScript}, Env: req.Env, Labels: req.Labels,
 		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
 	}})
 }
@@ -183,8 +186,13 @@ func (b *sandbox) prepare(ctx context.Context, labels map[string]string, left *d
 	if err := b.script(ctx, addUser); err != nil {
 		return err
 	}
+	if home, err := b.filesOf(defaultUser).Stat(ctx, "~"); err == nil && home.Path != defaultHome {
+		labels[homeLabel] = home.Path
+	} else if err != nil && !isNotFound(err) {
+		return err
+	}
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(b.actor.Spec.Labels)), func(key string) bool { _, own := labels[key]; return own })
-	return b.update(ctx, &v1.UpdateRequest{RemoveLabels: others, Lifetime: left})
+	return b.update(ctx, &v1.UpdateRequest{Labels: labels, RemoveLabels: others, Lifetime: left})
 }
 
 // fork makes copies of one instant. Each may fail by itself.

@@ -69,7 +69,7 @@ func (b sandbox) absolute(ctx context.Context, p string) (string, error) {
 		p = p[1:]
 	}
 	if b.user == defaultUser {
-		return path.Join(defaultHome, p), nil
+		return path.Join(cmp.Or(b.label(homeLabel), defaultHome), p), nil
 	}
 	home, err := b.filesOf(b.user).Stat(ctx, "~")
 	return path.Join(home.GetPath(), p), err

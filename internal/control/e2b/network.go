@@ -17,7 +17,7 @@ type network struct {
 	Internet *bool    `json:"allow_internet_access,omitempty"`
 }
 
-// outbound returns nil if nothing is denied.
+// outbound returns nil if nothing is asked for, so that a copy inherits.
 func (n network) outbound() (*v1.Outbound, error) {
 	switch {
 	case isFalse(n.Public):
@@ -26,6 +26,8 @@ func (n network) outbound() (*v1.Outbound, error) {
 		return &v1.Outbound{Allow: n.AllowOut}, nil
 	case len(n.DenyOut) > 0:
 		return nil, unsupported("a denyOut without " + everywhere)
+	case n.Internet != nil:
+		return &v1.Outbound{Allow: []string{everywhere}}, nil
 	}
 	return nil, nil
 }

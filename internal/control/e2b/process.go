@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/stet-run/stet/api/e2b"
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -35,7 +37,10 @@ func (b sandbox) start(ctx context.Context, m *pb.Start, send func(*pb.ProcessRe
 	req := &v1.StartCommandRequest{
 		Name: b.actor.Name, Id: newName(processPrefix), RequestId: rand.Text(), Args: append([]string{m.Process.GetCmd()}, m.Process.GetArgs()...),
 		Env: append([]string{"USER=" + b.user, "LOGNAME=" + b.user, "E2B_SANDBOX=true", "E2B_SANDBOX_ID=" + b.id()}, env...),
-		Dir: dir, User: b.user, Terminal: terminal(m.Pty), Stdin: !isFalse(m.Stdin),
+		Dir: dir, User: b.user, Terminal: terminal(m.Pty), Stdin: !isFalse(m.Stdin), AllOutput: true,
+	}
+	if deadline, ok := ctx.Deadline(); ok { // The packages give a command's timeout as that of the call.
+		req.Timeout = durationpb.New(time.Until(deadline))
 	}
 	if m.Tag != "" {
 		req.Id = tagPrefix + m.Tag
@@ -68,9 +73,14 @@ func terminal(t *pb.Terminal) *v1.TerminalSize {
 	return &v1.TerminalSize{Rows: t.Size.GetRows(), Cols: t.Size.GetCols()}
 }
 
-// attach gives a running command's output from now on.
+// attach gives a command's output from now on, and its exit code, also if it has ended since its stream broke.
 func (b sandbox) attach(ctx context.Context, m *pb.Selection, send func(*pb.ProcessReply) error) error {
-	c, err := b.command(ctx, m.Process)
+	all, err := b.stet.Commands(ctx, b.actor.Name)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(all, func(x, y *v1.Command) int { return y.Started.AsTime().Compare(x.Started.AsTime()) }) // A pid can be used again.
+	c, err := selected(all, m.Process)
 	if err != nil {
 		return err
 	}
@@ -117,8 +127,12 @@ func (b sandbox) command(ctx context.Context, which *pb.Selector) (*v1.Command, 
 	if err != nil {
 		return nil, err
 	}
+	return selected(all, which)
+}
+
+func selected(all []*v1.Command, which *pb.Selector) (*v1.Command, error) {
 	for _, c := range all {
-		if c.Id == tagPrefix+which.GetTag() || uint32(c.Pid) == which.GetPid() {
+		if c.Id == tagPrefix+which.GetTag() || strings.HasPrefix(c.Id, processPrefix) && uint32(c.Pid) == which.GetPid() {
 			return c, nil
 		}
 	}

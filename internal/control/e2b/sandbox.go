@@ -27,6 +27,8 @@ const (
 	templateLabel = ownLabels + "template"
 	// unpreparedLabel says that its creation has not finished.
 	unpreparedLabel = ownLabels + "unprepared"
+	// homeLabel is the default user's home, if the template has given it another than [defaultHome].
+	homeLabel = ownLabels + "home"
 	// wakesLabel lets any use resume the sandbox.
 	wakesLabel = ownLabels + "auto-resume"
 	// rebootsLabel says that it goes on without its processes after its present pause, and timeoutRebootsLabel after one at its timeout.

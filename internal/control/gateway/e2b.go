@@ -84,11 +84,14 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 			rpc.PassOn(p.Out)
 		},
 		Transport: rotating{e.relayed}, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
-			http.Error(w, "stet: the controller gave no reply, and may have received the call", http.StatusBadGateway)
-		},
+		ErrorHandler: answerInDoubt,
 	}
 	proxy.ServeHTTP(w, r)
+}
+
+func answerInDoubt(w http.ResponseWriter, r *http.Request, _ error) {
+	address.BarRepetition(w, r)
+	http.Error(w, "stet: the controller gave no reply, and may have received the call", http.StatusBadGateway)
 }
 
 // rotating sends each request to a controller, and prefers another after a failure.

@@ -47,6 +47,8 @@ type Process interface {
 	TTY() bool
 	Through(engine.Conduit)
 	ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error
+	ReadAllOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error
+	KillFirst() error
 	WriteInputNoting(ctx context.Context, p []byte, wrote func(n int)) (int, error)
 	CloseInput() error
 	Resize(rows, cols uint16) error
@@ -69,6 +71,9 @@ type Info struct {
 	Request []byte `cbor:",omitempty"`
 	// Ephemeral is as in Spec.
 	Ephemeral bool `cbor:",omitempty"`
+	// AllOutput and Timeout are as in Spec.
+	AllOutput bool          `cbor:",omitempty"`
+	Timeout   time.Duration `cbor:",omitempty"`
 	// Digest is that of its Spec, unless an earlier release has started it.
 	Digest []byte `cbor:",omitempty"`
 }
@@ -117,6 +122,9 @@ type Command struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	writing chan struct{} // holds a value during a write
+	// unkilled ends with ctx, or once the command has been killed. It then waits for no process that it has left behind.
+	unkilled context.Context
+	killed   context.CancelFunc
 	// unsure says that its worker was killed in starting it. Set.starting guards it.
 	unsure bool
 	// unborn says that it has never run, so that its request has not been served.
@@ -272,6 +280,9 @@ func decodeNote(data []byte) (n note, err error) {
 
 // keep copies the output to the log, and then records the exit code.
 func (c *Command) keep() {
+	if c.Timeout > 0 {
+		defer time.AfterFunc(c.Timeout, c.timeOut).Stop()
+	}
 	code, err := c.copyOutput()
 	// A process that was ended with its instance lives on in the next.
 	if err != nil || c.ctx.Err() != nil {
@@ -304,12 +315,21 @@ func (c *Command) copyOutput() (exit int, _ error) {
 			return 0, err
 		}
 		c.mu.Unlock()
-		if err := c.process.ReadOutput(c.ctx, buf, deliver); errors.Is(err, io.EOF) {
+		if err := c.readOutput(buf, deliver); errors.Is(err, io.EOF) {
 			return c.process.Wait(c.ctx)
 		} else if err != nil {
 			return 0, err
 		}
 	}
+}
+
+func (c *Command) readOutput(buf []byte, deliver func(n int, stderr bool) error) error {
+	if c.AllOutput && !c.TTY && c.unkilled.Err() == nil {
+		if err := c.process.ReadAllOutput(c.unkilled, buf, deliver); err == nil || c.unkilled.Err() == nil {
+			return err
+		}
+	}
+	return c.process.ReadOutput(c.ctx, buf, deliver)
 }
 
 // roomLocked reports whether the command may write more and, if not, when time alone changes that.

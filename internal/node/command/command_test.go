@@ -44,6 +44,12 @@ func (s *script) WriteInputNoting(_ context.Context, p []byte, wrote func(int)) 
 	return s.input.Write(p)
 }
 
+func (*script) KillFirst() error { return nil }
+
+func (s *script) ReadAllOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
+	return s.ReadOutput(ctx, p, deliver)
+}
+
 func (s *script) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
 	select {
 	case w, ok := <-s.writes:

@@ -44,6 +44,10 @@ type Spec struct {
 	Background bool
 	// Ephemeral has it hung up once its readers have gone for good.
 	Ephemeral bool
+	// AllOutput has it end only once no process holds its outputs.
+	AllOutput bool
+	// Timeout, if not 0, is when its first process is killed. It counts anew in each instance and each worker's process, so it never ends early.
+	Timeout time.Duration
 	// Request, if not empty, is a request id. Of the specs with the same, one is run.
 	Request string
 	// Undone says that a rollback has come since the request was served. Its command may be found, but is not run again.
@@ -151,6 +155,7 @@ func (i Info) name() string { return fmt.Sprint(i.ID, "@", i.Started) }
 func (s *Set) newCommand(name string) (c *Command, err error) {
 	c = &Command{set: s, writing: make(chan struct{}, 1), changed: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
+	c.unkilled, c.killed = context.WithCancel(c.ctx)
 	c.journal, err = outlog.Open(filepath.Join(s.config.Dir, name), journalLimit)
 	return c, err
 }
@@ -198,6 +203,7 @@ func (s *Set) Adopt(processes []Process) (err error) {
 func (s *Set) announce(spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
 	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
+	info.AllOutput, info.Timeout = spec.AllOutput, spec.Timeout
 	if spec.Args != nil {
 		info.Digest = spec.digest()
 	}

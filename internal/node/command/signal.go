@@ -3,6 +3,9 @@ package command
 import (
 	"errors"
 	"syscall"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 // ErrSignalInDoubt refuses a signal that might be doubled.
@@ -22,6 +25,9 @@ func (c *Command) SignalFor(request string, sig syscall.Signal) error {
 				return err
 			}
 		}
+		if sig == syscall.SIGKILL {
+			defer c.killed()
+		}
 		return p.SignalGroup(sig, func(sent bool) error {
 			switch {
 			case request == "", !sent && harmless:
@@ -32,4 +38,10 @@ func (c *Command) SignalFor(request string, sig syscall.Signal) error {
 			return s.record(begun)
 		})
 	})
+}
+
+// timeOut kills the command's first process. It tries again while the actor is frozen, until the instance or the command ends.
+func (c *Command) timeOut() {
+	defer c.killed()
+	_ = retry.Do(c.ctx, 10*time.Millisecond, time.Second, func() error { return c.whileRunning(Process.KillFirst) })
 }

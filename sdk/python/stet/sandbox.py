@@ -14,6 +14,9 @@ from .files import Filesystem
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
 
+# The default program outlives a clean-up of shells or of sleep, by name or by command line.
+_KEEP_ALIVE = 'trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done'
+
 
 def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, metadata: Mapping[str, str] | None, outbound: Sequence[str] | None) -> Message:
     """Returns the settings that are given, and no others: a controller of the release before refuses their names."""
@@ -50,7 +53,7 @@ class Sandbox:
         template: str = "",
         *,
         name: str = "",
-        cmd: str | Sequence[str] = ("sleep", "infinity"),
+        cmd: str | Sequence[str] = ("/bin/sh", "-c", _KEEP_ALIVE),
         envs: Mapping[str, str] | None = None,
         ports: Sequence[int] = (),
         memory_mb: int = 0,

@@ -105,6 +105,9 @@ interface Actor {
   expires?: string;
 }
 
+/** The default program outlives a clean-up of shells or of sleep, by name or by command line. */
+const keepAlive = 'trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done';
+
 function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, created, expires }: Actor): SandboxInfo {
   const metadata = spec?.labels ?? {};
   const [startedAt, endAt] = [created, expires].map((time) => (time ? new Date(time) : undefined));
@@ -165,7 +168,7 @@ export class Sandbox {
       name: sandbox.sandboxId,
       image,
       entrypoint: "",
-      args: commandArguments(options.cmd ?? ["sleep", "infinity"]),
+      args: commandArguments(options.cmd ?? ["/bin/sh", "-c", keepAlive]),
       env: environment(options.envs),
       ports: options.ports,
       memoryBytes: (options.memoryMB ?? 0) * 2 ** 20,

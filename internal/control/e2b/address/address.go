@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"net/http"
+	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -70,6 +73,14 @@ func ParseSandboxLabel(label string) (port uint32, id SandboxID, ok bool) {
 	n, err := strconv.ParseUint(number, 10, 16)
 	id, ok = ParseSandboxID(rest)
 	return uint32(n), id, ok && err == nil && number[0] != '0'
+}
+
+// BarRepetition marks an answer in doubt, if a repetition of its call could make a second sandbox or snapshot. The packages would repeat it by themselves.
+func BarRepetition(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodPost && slices.Contains([]string{"sandboxes", "fork", "snapshots"}, path.Base(r.URL.Path)) &&
+		(r.Header.Get("Idempotency-Key") == "" || path.Base(r.URL.Path) != "sandboxes") {
+		w.Header().Set("Should-Retry", "false")
+	}
 }
 
 const keyPrefix = "e2b_"

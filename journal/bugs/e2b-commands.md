@@ -1,0 +1,21 @@
+# E2B's programs lost output, repeated effects and ended their own sandboxes
+
+**Found by** a model as tester of the clients, with E2B's npm package and the source of its daemon.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `exec > >(tee log); seq 5` gave code 0 and no output | Output ended with the first process | `all_output`: it ends when the pipes close, or the command is killed |
+| A command that had timed out ran on beside its retry | The timeout ended only the stream | The worker kills the first process, as E2B does |
+| An exit code was lost after a broken stream | `connect` saw only running commands | It sees ended ones too |
+| `pkill sleep` ended the sandbox, also with Stet's packages; another `PATH` failed its creation | The program was `sleep infinity` | A shell of another name that ignores signals and starts `sleep` again |
+| A controller's restart made two sandboxes | The package repeated a 502 | `Should-Retry: false` where a repetition would create |
+| `allowInternetAccess: true` left a snapshot's copy closed | "All allowed" was sent as "inherit" | It is sent as a rule |
+| `~` was `/home/user` whatever the account said | It was assumed | It is read at the creation |
+
+**Not chosen.** Killing the process group at a timeout: at E2B a server that the command has started lives on. A timeout by the wall clock: it would kill a command at the end of a long pause. `tail -f` as the program: it wakes each second, so the actor never rests.
+
+**Cost.** As at E2B, `server &` without a redirection now holds its command until the timeout, and a background command is killed at its timeout. A sandbox has one more process, and its creation one more file call.
+
+**Left.** `kill -9 -1` as root still ends a sandbox. A worker that is not upgraded ignores both new settings.
+
+**Tests.** `commands`, `cleanup` and `copy` of `TestProtocol`; `TestACreationInDoubtIsNotRepeated`.
