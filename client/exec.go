@@ -44,6 +44,9 @@ type Exec struct {
 	// That reads its files without running it. It is off because what the command writes is
 	// thrown away. Turn it on for a command that only reads. See journal/bugs/guards-7-saved-files-fill-disk.md.
 	SavedFiles bool
+	// Durable has the exit code wait for a checkpoint, so that no failover undoes the command.
+	// It is off because that takes longer. Set it if the caller acts on the answer. See journal/sdks.md.
+	Durable bool
 	// Terminal, if not nil, gives the command a terminal of this size.
 	Terminal *v1.TerminalSize
 	// Stdin may be nil. A read from it may still be under way when Exec returns.
@@ -177,7 +180,7 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
-		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Started: s.started, Confirms: !s.ephemeral,
+		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Durable: s.Durable, Started: s.started, Confirms: !s.ephemeral,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()

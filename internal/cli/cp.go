@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 
+	rpc "connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
@@ -86,6 +87,12 @@ func (l location) wantsDirectory() error {
 
 func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) error {
 	dir, name := from.split()
+	ofKernel := kernelsFiles.MatchString(filepath.Clean(from.path)) && !throughProc.MatchString(from.path)
+	if ofKernel {
+		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, SavedFiles: true, User: "0:0", Args: []string{"test", "-d", from.path}}); err != nil || code == 0 {
+			return cmp.Or(err, fmt.Errorf("the files in %s have no sizes: copy them one by one", from.path))
+		}
+	}
 	dest := to.path
 	info, err := os.Stat(dest)
 	inside := err == nil && info.IsDir()
@@ -114,8 +121,24 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 		out := io.MultiWriter(w, a.meter())
 		w.CloseWithError(runCopy(ctx, c, client.Exec{Actor: from.actor, Dir: dir, Args: []string{"tar", "-cf", "-", source}, SavedFiles: true, Stdout: out}))
 	}()
-	return archive.Unpack(r, name, dest, inside, a.skipped)
+	stream, err := archive.Complete(r, func(contents *archive.Sizeless) error {
+		err := runCopy(ctx, c, client.Exec{Actor: from.actor, Dir: dir, Args: []string{"cat", source}, SavedFiles: true, Stdout: contents})
+		if rpc.CodeOf(err) == rpc.CodeInvalidArgument && !ofKernel { // The actor has no cat.
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return archive.Unpack(stream, name, dest, inside, a.skipped)
 }
+
+// kernelsFiles matches the paths of files whose sizes, by which tar goes, say nothing.
+var kernelsFiles = regexp.MustCompile(`^/(proc|sys)(/|$)`)
+
+// throughProc matches those of them that lead back to ordinary files.
+var throughProc = regexp.MustCompile(`^/proc/[^/]+/(cwd|root|fd)(/|$)`)
 
 // runCopy runs a step of a copy in an actor, as root. Any break in its streams is an error.
 func runCopy(ctx context.Context, c *client.Client, e client.Exec) error {

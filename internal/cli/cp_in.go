@@ -49,7 +49,7 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: []string{"sh", "-c", deliveryScript, "sh", "./" + plan.scripts()}, Stdin: r})
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: []string{"sh", "-c", deliveryScript, "sh", "./" + plan.scripts()}, Stdin: r, Durable: true})
 }
 
 // surveyScript prints a letter for what is in the place of each entry.

@@ -1282,7 +1282,9 @@ type ExecStart struct {
 	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
 	// The caller sends had as output arrives, so the next caller gets what a broken connection has swallowed, and is sent freed.
 	// It is off because it takes those messages. Set it for a named session. See journal/bugs/sdk-8-output-that-never-arrived.md.
-	Confirms      bool `protobuf:"varint,14,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	Confirms bool `protobuf:"varint,14,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// As in StartCommandRequest, which says when to set it.
+	Durable       bool `protobuf:"varint,15,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1413,13 @@ func (x *ExecStart) GetStarted() *timestamppb.Timestamp {
 func (x *ExecStart) GetConfirms() bool {
 	if x != nil {
 		return x.Confirms
+	}
+	return false
+}
+
+func (x *ExecStart) GetDurable() bool {
+	if x != nil {
+		return x.Durable
 	}
 	return false
 }
@@ -5161,7 +5170,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\x96\x03\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xb0\x03\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -5179,7 +5188,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vsaved_files\x18\f \x01(\bR\n" +
 	"savedFiles\x124\n" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1a\n" +
-	"\bconfirms\x18\x0e \x01(\bR\bconfirms\"\xf1\x01\n" +
+	"\bconfirms\x18\x0e \x01(\bR\bconfirms\x12\x18\n" +
+	"\adurable\x18\x0f \x01(\bR\adurable\"\xf1\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +

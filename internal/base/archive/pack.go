@@ -8,6 +8,7 @@ package archive
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -123,15 +124,28 @@ func (p *Packer) Add(e Entry) error {
 			p.names[inode] = name
 		}
 	}
-	if err := p.out.WriteHeader(header); err != nil || header.Size == 0 {
-		return err
+	if header.Typeflag != tar.TypeReg {
+		return p.out.WriteHeader(header)
 	}
 	f, err := os.Open(path)
-	if err != nil {
+	if header.Size == 0 && errors.Is(err, fs.ErrPermission) { // Such as another user's lock file.
+		return p.out.WriteHeader(header)
+	} else if err != nil {
 		return err
 	}
 	defer f.Close()
-	n, err := io.CopyBuffer(p.out, io.LimitReader(f, header.Size), p.buf)
+	var from io.Reader = f
+	if header.Size == 0 {
+		var contents Sizeless
+		if header.Size, err = io.Copy(&contents, f); err != nil {
+			return err
+		}
+		from = bytes.NewReader(contents)
+	}
+	if err := p.out.WriteHeader(header); err != nil {
+		return err
+	}
+	n, err := io.CopyBuffer(p.out, io.LimitReader(from, header.Size), p.buf)
 	if err == nil && n < header.Size {
 		return fmt.Errorf("%s shrank while it was read: try again", path)
 	}

@@ -88,7 +88,7 @@ func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 		s.passed += len(e.GetStdout())
 		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
-	}, func(bool) bool { return s.passed > 0 })
+	}, func(bool) bool { return s.passed > 0 && s.op.Kind != fileop.List }) // A listing would keep one of its tenant's few places.
 	if s.fallBack(err) {
 		if s.start.Name = name; s.passed > 0 {
 			return connect.NewError(connect.CodeUnavailable, errUndone)

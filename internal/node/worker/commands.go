@@ -165,7 +165,12 @@ func (r *running) secure(ctx context.Context, durable bool) error {
 	if r.Save(brief, r.Now()) == nil {
 		return nil
 	}
-	if _, err := r.Checkpoint(ctx, ""); err != nil { // This waits for a slow upload, or tells the cause.
+	limit := transferTimeout(r.Status().Memory)
+	patient, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if _, err := r.Checkpoint(patient, ""); err != nil && patient.Err() != nil && ctx.Err() == nil { // This waits for a slow upload, or tells the cause.
+		return rpc.Errorf(connect.CodeAborted, "the call has taken effect, but a failover would undo it, as the actor was not saved within %v: check the store", limit)
+	} else if err != nil {
 		return r.explain(connect.CodeAborted, fmt.Errorf("the call has taken effect, but a failover would undo it, as the actor cannot be saved: %w", err))
 	}
 	return nil

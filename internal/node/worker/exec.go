@@ -39,7 +39,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	a := &attachment{stream: stream, confirms: start.GetConfirms(), done: make(chan struct{})}
+	a := &attachment{stream: stream, confirms: start.GetConfirms(), durable: start.GetDurable() && !start.GetSavedFiles(), done: make(chan struct{})}
 	if len(start.GetArgs()) == 0 {
 		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession(), start.GetStarted())
 	} else {
@@ -95,8 +95,8 @@ type attachment struct {
 	running *running
 	command *command.Command
 	cancel  context.CancelCauseFunc
-	// confirms is as in the start.
-	confirms bool
+	// confirms and durable are as in the start.
+	confirms, durable bool
 	// done is closed when the client confirms the exit code.
 	done chan struct{}
 
@@ -125,6 +125,11 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	stop()
 	wg.Wait() // All input that was written is acknowledged before the last message.
 
+	if err == nil && a.durable && !a.running.held { // Otherwise the read has waited.
+		if err := a.running.secure(ctx, true); err != nil {
+			return err
+		}
+	}
 	if err == nil {
 		if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_ExitCode{ExitCode: int32(code)}}); err != nil {
 			return err

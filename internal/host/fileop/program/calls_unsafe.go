@@ -61,3 +61,15 @@ func lremovexattr(path, name string) error {
 func fsetxattr(fd int, name string, value []byte) error {
 	return failure(syscall.Syscall6(syscall.SYS_FSETXATTR, uintptr(fd), uintptr(text(name)), uintptr(data(value)), uintptr(len(value)), 0, 0))
 }
+
+func isMountRoot(path string) (bool, error) {
+	const sysStatx, attrMountRoot = 332, 0x2000
+	var st struct {
+		_          [8]byte
+		attributes uint64
+		_          [240]byte
+	}
+	dir := atWorkingDir
+	err := failure(syscall.Syscall6(sysStatx, uintptr(dir), uintptr(text(path)), atNoFollow, 0, uintptr(unsafe.Pointer(&st)), 0))
+	return st.attributes&attrMountRoot != 0, err
+}

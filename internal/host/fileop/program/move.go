@@ -62,7 +62,7 @@ func rename(from, to string) error {
 	return move(from, to)
 }
 
-// move takes a tree to another mount. The source goes only once a whole copy has the new name.
+// move takes a tree to another mount. The source goes only once a whole copy has the new name, and all of it is known to be removable.
 func move(givenFrom, givenTo string) error {
 	from, to := trimSlashes(givenFrom), trimSlashes(givenTo)
 	if namesNoEntry(from) || namesNoEntry(to) {
@@ -90,6 +90,22 @@ func move(givenFrom, givenTo string) error {
 	return removeEntry(atWorkingDir, from, 0)
 }
 
+// checkRemovable returns why an entry could not be removed once it is empty.
+// The kernel checks rights, attributes and the mount's mode before it finds that a removal is of the wrong kind.
+func checkRemovable(path string, st *syscall.Stat_t) error {
+	wrongRemoval, expected := rmdirat, syscall.ENOTDIR
+	if is(st, syscall.S_IFDIR) {
+		wrongRemoval, expected = syscall.Unlinkat, syscall.EISDIR
+	}
+	if err := wrongRemoval(atWorkingDir, path); !errors.Is(err, expected) {
+		return err
+	}
+	if mounted, err := isMountRoot(path); err != nil || !mounted {
+		return err
+	}
+	return syscall.EBUSY
+}
+
 type inode struct{ device, number uint64 }
 
 // A copier keeps what mv does: owners and attributes as far as it may, modes, times, holes and hard links.
@@ -107,6 +123,9 @@ func (c *copier) copy(from, to string, depth int) error {
 	}
 	if c.top != nil && same(&st, c.top) {
 		return syscall.EINVAL // It would go into itself.
+	}
+	if err := checkRemovable(from, &st); err != nil {
+		return err
 	}
 	if node := (inode{st.Dev, st.Ino}); st.Nlink > 1 && !is(&st, syscall.S_IFDIR) {
 		if first, ok := c.linked[node]; ok {
