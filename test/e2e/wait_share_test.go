@@ -31,7 +31,9 @@ func TestWaitsHoldOnlyTheirActorsShareOfOutput(t *testing.T) {
 	}
 	c.Run("exec", "a", "--", "touch", "end")
 	for range waits - 1 {
-		<-ended
+		if err := <-ended; err != nil && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Error(err)
+		}
 	}
 	for range waits { // Each gives its share back.
 		if end, err := api.WaitCommand(t.Context(), "a", "job"); len(end.GetStdout()) != 1<<20 || !bytes.HasSuffix(end.Stdout, []byte("last\n")) || !end.Truncated {
