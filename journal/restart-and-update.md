@@ -9,9 +9,7 @@
 | **A rollback to the newest generation, with a mark** | Built. One swap commits the same manifest again as `Afresh`, with the new arguments. A worker that finds the mark builds the volume and starts the program. |
 
 So a restart has a rollback's handling of repetitions, new leaders, connections and undone commands. The old processes are in the generation before, which is also the way back from a program that cannot be run.
-Only the leader that began the restart knows the old arguments. If that dies just then, the actor waits with the reason until a user restarts it or rolls it back.
-
-A rollback stops an actor by force, which would have lost the files of one that cannot be saved, and that is one which users will restart. So a checkpoint comes first. If that is refused, the program is killed, since an exit commits the files alone.
+The first build kept that way back in the memory of the call, and killed the program whenever a checkpoint failed. [It was rebuilt](bugs/restart-destroys-first.md): the scheduler takes the steps, and the head has the way back.
 
 ## Limits
 

@@ -178,11 +178,11 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 		return nil, err
 	}
 	head.Epoch, head.Generation = plan.Epoch, plan.From.Generation
-	if head.Spec.Args[0] == "missing" {
-		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
-	}
 	if err := h.read(ctx); err != nil {
 		return nil, err
+	}
+	if head.Spec.Args[0] == "missing" {
+		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
 	}
 	if head.Spec.Args[0] == "large" {
 		if err := h.pass(ctx, &h.large); err != nil {
@@ -467,7 +467,10 @@ func (in *fakeInstance) Now() actor.Moment { return 0 }
 
 func (in *fakeInstance) Resize(context.Context) error { return nil }
 
-func (in *fakeInstance) KillProgram() error { return errors.ErrUnsupported }
+// TryProgram finds no fault, so that a restart with the command "missing" has to be undone.
+func (in *fakeInstance) TryProgram(context.Context, []string) error { return nil }
+
+func (in *fakeInstance) Terminate(context.Context) error { return errors.ErrUnsupported }
 
 func (in *fakeInstance) Activity() (a actor.Activity, _ error) {
 	if slices.Contains(in.Spec().Args, "ticks") {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"strings"
 	"sync"
@@ -46,6 +47,11 @@ func TestARestartKeepsTheFilesAndNoProcess(t *testing.T) {
 	awaitScript(c, "a", "cat log", "start unsaved other")
 	c.Run("move", "a")
 	c.Run("suspend", "a")
+	loss := c.Inspect("a").LastLoss
+	expectRefusal(t, c, `cannot run "missing"`, "restart", "a", "--", "missing")
+	if a := c.Inspect("a"); a.State != "suspended" || !reflect.DeepEqual(a.LastLoss, loss) {
+		t.Errorf("after a restart that failed: %+v", a)
+	}
 	c.Run("restart", "a")
 	awaitScript(c, "a", "cat log", "start unsaved other other")
 	if logs := c.Run("logs", "a"); !strings.HasPrefix(logs, "begun\nagain\n") {
@@ -62,6 +68,8 @@ for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
 open("/app/note", "w").write("kept"); signal.pause()`)
 	awaitScript(c, "a", "cat note", "kept")
 	expectRefusal(t, c, "longer than", "checkpoint", "a")
+	expectRefusal(t, c, `cannot run "missing"`, "restart", "a", "--", "missing")
+	awaitScript(c, "a", "cat /run/stet/epoch; pgrep -c python3", "1 1")
 	c.Run("restart", "a", "--", "sleep", "infinity")
 	c.Checkpoint("a")
 	if got := c.Run("exec", "a", "--", "cat", "note"); got != "kept" {

@@ -260,4 +260,6 @@ func (in *hollow) Commit(ctx context.Context, to heads.Owner, accepts bool) (hea
 
 func (*hollow) Resize(context.Context) error { return nil }
 
-func (*hollow) KillProgram() error { return errors.ErrUnsupported }
+func (*hollow) TryProgram(context.Context, []string) error { return nil }
+
+func (*hollow) Terminate(context.Context) error { return errors.ErrUnsupported }

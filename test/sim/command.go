@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/placement"
@@ -20,12 +21,16 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 		reply(placement.Result{Outcome: placement.Stale})
 		return
 	}
+	if c.Restart != nil && r.sim.Foresees && slices.Equal(c.Restart.Args, missingProgram) {
+		reply(placement.Result{Outcome: placement.BadCommand})
+		return
+	}
 	if cut := r.sim.provisional[r.cuts[c.ID].Manifest]; cut != nil && c.Kind == placement.Salvage {
 		cut.salvaged = true
 	}
 	o := &life.Order{
 		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, Failover: c.From != c.To && c.From.Node != "",
-		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls,
+		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls, OrExit: c.Restart != nil,
 	}
 	r.submit(o, func(res life.Reply) {
 		result := placement.Result{Report: r.report()}
@@ -34,6 +39,8 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 		}
 		if errors.Is(res.Err, life.ErrStale) {
 			result.Outcome = placement.Stale
+		} else if errors.Is(res.Err, errMissingProgram) {
+			result.Outcome = placement.BadCommand
 		} else if res.Err != nil {
 			result.Outcome, result.Error = placement.Failed, res.Err.Error()
 		}

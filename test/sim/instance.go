@@ -60,7 +60,8 @@ func (in *instance) commit(manifest format.Ref) func(*head) bool {
 		if !in.open {
 			s.violate("%s commits before it is open", in.id)
 		}
-		h.generation, h.manifest, h.Memory = h.generation+1, manifest, s.size(in.id)
+		h.push(manifest)
+		h.Memory = s.size(in.id)
 		h.Idle, h.Hot = s.Idle != nil && s.Idle(in.id), s.Hot != nil && s.Hot(in.id)
 		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name
 	}

@@ -246,12 +246,29 @@ func (l *leader) command(c placement.Command) {
 			}
 		})
 	case placement.Release:
-		swap(func(h *head) bool { return h.Token == c.HeadToken && takeover(c.From, lease.Owner{})(h) })
-	case placement.Suspend, placement.Rollback:
 		swap(func(h *head) bool {
+			if !c.Unrun && !h.unrun {
+				h.losses++
+			}
+			return h.Token == c.HeadToken && takeover(c.From, lease.Owner{})(h)
+		})
+	case placement.UndoRestart:
+		swap(func(h *head) bool { return h.undoRestart(c) })
+	case placement.Suspend, placement.Rollback:
+		if c.Restart != nil && slices.Contains(s.heads[c.ID].restarts, c.RollbackID) {
+			s.after(&l.process, time.Millisecond, func() { done(placement.Result{}) })
+			return
+		}
+		swap(func(h *head) bool {
+			before := *h
 			ok := unowned(h) && (c.Kind == placement.Rollback && h.Token == c.HeadToken || c.Kind == placement.Suspend && h.Phase != placement.Exited)
 			if h.Phase, h.Due = placement.Suspended, c.Kind == placement.Rollback; c.Kind == placement.Rollback {
-				h.generation, h.manifest = h.generation+1, s.newManifest()
+				h.push(s.newManifest())
+			}
+			if c.Restart != nil {
+				h.restart(before, c)
+			} else if before.Trial && !h.Trial {
+				h.Spec.Args = before.before.Spec.Args
 			}
 			return ok
 		})
@@ -294,7 +311,7 @@ func (l *leader) command(c placement.Command) {
 		}
 		swap(func(h *head) bool {
 			ok := h.Owner == c.From && h.Epoch == c.Epoch
-			h.generation, h.manifest = h.generation+1, cut
+			h.push(cut)
 			handOver(h, c.To)
 			h.unrun = ok && s.lastCuts[cut].accepts
 			return ok

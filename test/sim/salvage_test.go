@@ -38,6 +38,14 @@ func TestACutThatALivingWorkerHasIsCommitted(t *testing.T) {
 			s.Run(time.Second)
 			owner.Kill()
 		},
+		"it is restarted as its worker dies": func(s *Sim, owner, _ *Worker) {
+			owner.Kill()
+			restartActor(s, otherProgram)
+		},
+		"it is rolled back as its worker dies": func(s *Sim, owner, _ *Worker) {
+			owner.Kill()
+			s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) })
+		},
 		"it is suspended as its worker dies": func(s *Sim, owner, _ *Worker) {
 			owner.Kill()
 			s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") })

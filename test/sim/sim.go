@@ -43,6 +43,10 @@ type Sim struct {
 	OneKernel bool
 	// Busy, if not nil, says which actors are not idle.
 	Busy func(id string) bool
+	// Unsavable, if not nil, says which actors' processes cannot be saved.
+	Unsavable func(id string) bool
+	// Foresees lets a worker find out, before it stops an actor, that the program of its restart is missing.
+	Foresees bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
 	// Detours lets a worker that is cut off from the store reach it through the others.
@@ -111,6 +115,16 @@ type head struct {
 	deposed      bool
 	stopNote     *heads.StopNote
 	stopNoteEnds time.Duration
+	// before is the way back of its Trial, and restarts has the IDs of all that it has had.
+	before   *head
+	restarts []uint64
+	// losses counts the epochs that have ended without a last commit, and may have run.
+	losses int
+}
+
+// push adds a generation.
+func (h *head) push(manifest format.Ref) {
+	h.generation, h.manifest, h.Afresh, h.Trial = h.generation+1, manifest, false, false
 }
 
 // New returns a cluster with a leader and no workers.

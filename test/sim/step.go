@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
@@ -45,7 +46,7 @@ func (t *task) cancel() {
 // hang returns for how much longer the task waits for the disk.
 func (t *task) hang() time.Duration {
 	switch t.Kind {
-	case life.Rebuild, life.Round, life.Cut, life.Exit:
+	case life.Rebuild, life.Round, life.Cut, life.Exit, life.Terminate:
 		return t.DiskHungUntil - t.sim.now
 	case life.End:
 		return max(t.DiskHungUntil, t.EndsHungUntil) - t.sim.now
@@ -62,11 +63,21 @@ func (t *task) later(d time.Duration, f func()) {
 		case t.hang() > 0:
 			t.later(t.hang(), f)
 		case t.Kind != life.End && s.Fails != nil && s.Fails(t.Worker, t.Step):
-			t.fail(errInjected)
+			t.fail(t.injected())
+		case (t.Kind == life.Round || t.Kind == life.Cut) && s.Unsavable != nil && s.Unsavable(t.ID):
+			t.fail(&life.CaptureError{Err: errInjected})
 		default:
 			f()
 		}
 	})
+}
+
+// injected returns the error of a step for which a fault is drawn. It has then sent nothing.
+func (t *task) injected() error {
+	if t.Kind == life.Terminate {
+		return snapshot.ErrVoid
+	}
+	return errInjected
 }
 
 // swapped ends a task with the outcome of a swap.
@@ -90,7 +101,9 @@ func (t *task) begin() {
 			h.Needs = t.Features
 			lost := h.Owner.Node != "" && !t.Unrun && !h.unrun
 			taken := h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
-			h.unrun = !lost && h.Owner.Node != ""
+			if h.unrun = !lost && h.Owner.Node != ""; lost {
+				h.losses++
+			}
 			return taken
 		}, t.swapped)
 	case life.Accept:
@@ -185,6 +198,10 @@ func (t *task) onInstance() {
 	}
 	switch t.Kind {
 	case life.Thaw:
+		if h := s.heads[t.ID]; !in.thawed && h.Afresh && slices.Equal(h.Spec.Args, missingProgram) {
+			t.finish(life.Result{Unrun: true, Err: errMissingProgram})
+			return
+		}
 		in.thaw(t.Head.Owner.Lease)
 		t.fail(nil)
 	case life.Open:
@@ -212,7 +229,7 @@ func (t *task) onInstance() {
 		t.fail(nil)
 	case life.Commit:
 		t.handOver(in)
-	case life.Exit:
+	case life.Exit, life.Terminate:
 		t.insist(func(h *head) bool {
 			ours := in.commit(s.newManifest())(h)
 			h.Phase, h.Owner = placement.Exited, lease.Owner{}

@@ -1147,7 +1147,10 @@ type StopRequest struct {
 	// With MODE_EVICT: the leader has made that epoch's last commit, so the handover is over.
 	Committed bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	// With MODE_EVICT: another worker has a copy ready. End the instance only if it has yet to run, or crawls.
-	Lags          bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
+	Lags bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
+	// With MODE_SAVE: the stop is for a restart with this command. If that cannot be run, nothing is stopped.
+	// An actor whose processes cannot be saved exits, provided that its files can be.
+	RestartArgs   []string `protobuf:"bytes,150,rep,name=restart_args,json=restartArgs,proto3" json:"restart_args,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1232,13 @@ func (x *StopRequest) GetLags() bool {
 		return x.Lags
 	}
 	return false
+}
+
+func (x *StopRequest) GetRestartArgs() []string {
+	if x != nil {
+		return x.RestartArgs
+	}
+	return nil
 }
 
 type LendRequest struct {
@@ -2518,94 +2528,6 @@ func (*ResizeResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
-type KillProgramRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KillProgramRequest) Reset() {
-	*x = KillProgramRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KillProgramRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KillProgramRequest) ProtoMessage() {}
-
-func (x *KillProgramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KillProgramRequest.ProtoReflect.Descriptor instead.
-func (*KillProgramRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *KillProgramRequest) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *KillProgramRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-type KillProgramResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KillProgramResponse) Reset() {
-	*x = KillProgramResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KillProgramResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KillProgramResponse) ProtoMessage() {}
-
-func (x *KillProgramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KillProgramResponse.ProtoReflect.Descriptor instead.
-func (*KillProgramResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
-}
-
 type DozeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2619,7 +2541,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2553,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2566,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -2676,7 +2598,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2610,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2623,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type AdmitLabelRequest struct {
@@ -2714,7 +2636,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2648,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2661,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -2757,7 +2679,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2691,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2704,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type LocateResponse struct {
@@ -2804,7 +2726,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[40]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2738,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[40]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2751,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2912,7 +2834,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[41]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +2846,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[41]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +2968,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[42]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +2980,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[42]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3038,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[43]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3050,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[43]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3219,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
 	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
-	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xa9\x02\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xcd\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -3306,7 +3228,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
-	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\"S\n" +
+	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\x12\"\n" +
+	"\frestart_args\x18\x96\x01 \x03(\tR\vrestartArgs\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3402,11 +3325,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\battached\x18\x06 \x01(\bR\battached\"\x1f\n" +
 	"\rResizeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x10\n" +
-	"\x0eResizeResponse\":\n" +
-	"\x12KillProgramRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x15\n" +
-	"\x13KillProgramResponse\"\\\n" +
+	"\x0eResizeResponse\"\\\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\x12\x19\n" +
@@ -3433,7 +3352,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x87\a\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xbd\x06\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
@@ -3444,8 +3363,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04Lend\x12\x14.stet.v1.LendRequest\x1a\x15.stet.v1.LendResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
 	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x129\n" +
-	"\x06Resize\x12\x16.stet.v1.ResizeRequest\x1a\x17.stet.v1.ResizeResponse\x12H\n" +
-	"\vKillProgram\x12\x1b.stet.v1.KillProgramRequest\x1a\x1c.stet.v1.KillProgramResponse\x12E\n" +
+	"\x06Resize\x12\x16.stet.v1.ResizeRequest\x1a\x17.stet.v1.ResizeResponse\x12E\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.stet.v1.CheckpointRequest\x1a\x1b.stet.v1.CheckpointResponse\x127\n" +
 	"\x04Exec\x12\x14.stet.v1.ExecRequest\x1a\x15.stet.v1.ExecResponse(\x010\x01\x12/\n" +
@@ -3465,7 +3383,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -3503,54 +3421,52 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*LocateRequest)(nil),          // 33: stet.v1.LocateRequest
 	(*ResizeRequest)(nil),          // 34: stet.v1.ResizeRequest
 	(*ResizeResponse)(nil),         // 35: stet.v1.ResizeResponse
-	(*KillProgramRequest)(nil),     // 36: stet.v1.KillProgramRequest
-	(*KillProgramResponse)(nil),    // 37: stet.v1.KillProgramResponse
-	(*DozeRequest)(nil),            // 38: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 39: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 40: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 41: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 42: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 43: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 44: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 45: stet.v1.Report.Stuck
-	nil,                            // 46: stet.v1.FollowRequest.FollowersEntry
-	nil,                            // 47: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 48: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 50: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 51: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 52: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 53: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 54: stet.v1.ExecResponse
-	(*Record)(nil),                 // 55: stet.v1.Record
+	(*DozeRequest)(nil),            // 36: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 37: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 38: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 39: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 40: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 41: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 42: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 43: stet.v1.Report.Stuck
+	nil,                            // 44: stet.v1.FollowRequest.FollowersEntry
+	nil,                            // 45: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 46: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 48: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 49: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 50: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 51: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 52: stet.v1.ExecResponse
+	(*Record)(nil),                 // 53: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
 	7,  // 2: stet.v1.RenewRequest.changes:type_name -> stet.v1.Report
-	43, // 3: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	43, // 4: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	43, // 5: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	44, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	43, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	45, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	41, // 3: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	41, // 4: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	41, // 5: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	42, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	41, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	43, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 9: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 10: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	46, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	44, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
 	1,  // 12: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	7,  // 13: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	48, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	47, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	46, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	45, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	31, // 16: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	31, // 17: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	49, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	47, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
 	2,  // 19: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 20: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
 	5,  // 21: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
 	30, // 22: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
 	33, // 23: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	38, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	40, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	36, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	38, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
 	24, // 26: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
 	26, // 27: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
 	28, // 28: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
@@ -3564,37 +3480,35 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	22, // 36: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
 	8,  // 37: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
 	34, // 38: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
-	36, // 39: stet.v1.WorkerService.KillProgram:input_type -> stet.v1.KillProgramRequest
-	50, // 40: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	51, // 41: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	52, // 42: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	52, // 43: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 44: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 45: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	32, // 46: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	42, // 47: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	39, // 48: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	41, // 49: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	25, // 50: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	27, // 51: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	29, // 52: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	21, // 53: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	21, // 54: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	21, // 55: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	16, // 56: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	18, // 57: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	20, // 58: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	14, // 59: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
-	23, // 60: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 61: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	35, // 62: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
-	37, // 63: stet.v1.WorkerService.KillProgram:output_type -> stet.v1.KillProgramResponse
-	53, // 64: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	54, // 65: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	55, // 66: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	55, // 67: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	44, // [44:68] is the sub-list for method output_type
-	20, // [20:44] is the sub-list for method input_type
+	48, // 39: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	49, // 40: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	50, // 41: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	50, // 42: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 43: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 44: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	32, // 45: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	40, // 46: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	37, // 47: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	39, // 48: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 49: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 50: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 51: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 52: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 53: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 54: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 55: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 56: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 57: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 58: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 59: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 60: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	35, // 61: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
+	51, // 62: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	52, // 63: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	53, // 64: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	53, // 65: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	43, // [43:66] is the sub-list for method output_type
+	20, // [20:43] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -3607,14 +3521,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -73,7 +73,7 @@ func MergeEnv(lists ...[]string) (env []string) {
 type Restart struct {
 	// Args are the actor's from then on.
 	Args []string `json:"args"`
-	// Undo takes back a restart whose program could not be run. ExitCode is then the one that the actor had, if any.
-	Undo     bool `json:"undo,omitempty"`
-	ExitCode int  `json:"exit_code,omitempty"`
+	// Rests says that the actor was suspended, and Rest why. It is so again if the restart fails.
+	Rests bool `json:"rests,omitempty"`
+	Rest  Rest `json:"rest,omitempty"`
 }

@@ -38,6 +38,9 @@ const Controls Version = 5
 // SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.
 const SandboxSecrets Version = 6
 
+// Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
+const Trials Version = 6
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -44,7 +44,7 @@ func TestEtcdHoldsNoSecretAndALeaderReadsThemAllUnderTheNextKey(t *testing.T) {
 		var writes []Write
 		for range 200 {
 			r := secretRecord(len(records))
-			r.Restart, records[r.ID] = &spec.Restart{Args: []string{secret}, Undo: true}, r
+			r.Restart, records[r.ID] = &spec.Restart{Args: []string{secret}, Rests: true}, r
 			writes = append(writes, Decision(placement.Write{Actor: r}), PutRequest(ledger.Entry{Key: r.ID, Answer: answer}, false))
 		}
 		must(t, w.Commit(ctx, writes))

@@ -85,7 +85,11 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}))
+		stop := &v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags}
+		if c.Restart != nil {
+			stop.RestartArgs = c.Restart.Args
+		}
+		res, err = d.t.config.Clients.Worker(c.Address).Stop(ctx, connect.NewRequest(stop))
 	}
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
@@ -154,6 +158,8 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 		} else {
 			_, err = d.t.config.Repo.Heads.Rollback(brief, seen, c.Generation)
 		}
+	case placement.UndoRestart:
+		_, err = d.t.config.Repo.Heads.UndoRestart(brief, heads.Head{ID: c.ID, Token: c.HeadToken})
 	case placement.Bury:
 		if err = d.t.config.Repo.Heads.Remove(brief, c.ID); err == nil {
 			r.Head, err = d.readHead(brief, c.ID)
@@ -180,7 +186,7 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 	return &placement.Head{
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
 		Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
-		Idle: h.Idle(wallclock.Now()), Hot: h.Hot(wallclock.Now()),
+		Idle: h.Idle(wallclock.Now()), Hot: h.Hot(wallclock.Now()), Afresh: h.Latest().Afresh, Trial: h.Trial != nil,
 	}, err
 }
 

@@ -104,6 +104,7 @@ func (hs *Heads) visit(ctx context.Context, id string, f func(heads.Head) error)
 }
 
 // Spec returns the spec of a head, with the updates that a recovery may have taken out of it. The index has all that were acknowledged.
+// The command stays the head's: a restart changes it together with the generation.
 func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	a := h.Spec
 	if h.Recovery == "" || h.Recovery == *hs.followed.Load() {
@@ -112,7 +113,7 @@ func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	hs.t.look(func(now time.Duration) {
 		if v, ok := hs.t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
 			a.Ports, a.Lifetime, a.Expires, a.Shared = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires, v.Spec.Shared
-			a.Args, a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Args, v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
+			a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
 			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}
 	})

@@ -169,13 +169,13 @@ func (tx Tx) Suspend(id string, why spec.Rest) *placement.Request {
 // Resume runs it again.
 func (tx Tx) Resume(id string) { tx.t.sched.Resume(id) }
 
-// Rollback takes an actor back to a generation.
-func (tx Tx) Rollback(id string, generation uint64) *placement.Request {
-	return tx.t.sched.Rollback(id, generation)
+// Rollback takes an actor back to a generation. Wish names that in its head.
+func (tx Tx) Rollback(id string, generation, wish uint64) *placement.Request {
+	return tx.t.sched.RollbackAs(id, generation, wish)
 }
 
-// Restart starts an actor's program afresh on its files.
-func (tx Tx) Restart(id string, r spec.Restart) *placement.Request { return tx.t.sched.Restart(id, r) }
+// Restart starts a program afresh on an actor's files. Wish names that in its head.
+func (tx Tx) Restart(id string, args []string, wish uint64) { tx.t.sched.Restart(id, args, wish) }
 
 // BeginUpdate notes that the spec in an actor's head is about to change.
 func (tx Tx) BeginUpdate(id, update string, growth int64) error {

@@ -41,6 +41,8 @@ type Record struct {
 	RollbackID uint64 `json:"rollback_id,omitempty"`
 	// Restart, if set, is made in the place of that rollback.
 	Restart *spec.Restart `json:"restart,omitempty"`
+	// Undoing says that the program of its restart cannot be run, until the record has what the head has gone back to.
+	Undoing bool `json:"undoing,omitempty"`
 	// StopNoted, if not 0, is the epoch for which its head may hold a StopNote.
 	StopNoted uint64 `json:"recalled,omitempty"`
 	// IfIdle says that a suspension is called off unless the actor is still idle.
@@ -98,6 +100,8 @@ type Head struct {
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
+	// Afresh says that the newest generation has no processes, and Trial that the restart which made it can be undone.
+	Afresh, Trial bool
 	// Idle says that it had changed little of late, and Hot that it had changed very much.
 	Idle, Hot bool
 	// Spec makes a lost record again.
@@ -186,6 +190,8 @@ type actor struct {
 	badCommand bool
 	startedAt  time.Duration
 	retryAt    time.Duration
+	// failedRestart is the failure that has ended its last restart in this term.
+	failedRestart Result
 	// awaitsUntil is when a new actor stops waiting for a worker that is away.
 	awaitsUntil time.Duration
 	// reason says why it waits, and lastError how the last command failed.

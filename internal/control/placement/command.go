@@ -21,7 +21,8 @@ const (
 	// Salvage takes the head as a Start does, commits the provisional cut that the worker has, and leaves the head to nobody.
 	Salvage Kind = "salvage"
 	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
-	// With no instance, it gives up a head that names the worker.
+	// With no instance, it gives up a head that names the worker. With a Restart, it first tries that one's
+	// program, and an actor whose processes cannot be saved exits if its files can be.
 	Stop Kind = "stop"
 	// ForceStop is Stop, and ends the instance even if it cannot be saved.
 	ForceStop Kind = "force-stop"
@@ -46,6 +47,8 @@ const (
 	Suspend Kind = "suspend"
 	// Rollback commits Generation again, or makes the Restart, in a head that still has HeadToken.
 	Rollback Kind = "rollback"
+	// UndoRestart takes the way back from a restart, in a head that still has HeadToken.
+	UndoRestart Kind = "undo-restart"
 	// Finish commits Cut for the instance of Epoch and gives the head to To, if From still has it. It is done too if that has happened.
 	Finish Kind = "finish"
 	// NoteStop notes in the head that the instance of Epoch is to stop, which its worker reads when it next changes its lease.
@@ -91,7 +94,7 @@ type Command struct {
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
 	memory, disk   int64
-	hot            bool
+	hot, trial     bool
 	needs          string
 	slots          []int
 	sent           time.Duration
@@ -148,7 +151,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 		s.fleet.room -= c.memory
 	}
 	if a.head != nil {
-		c.HeadToken, c.needs = a.head.Token, a.head.Needs
+		c.HeadToken, c.needs, c.trial = a.head.Token, a.head.Needs, a.head.Trial
 	}
 	s.ready.Commands = append(s.ready.Commands, c)
 	return c
@@ -263,7 +266,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		if r.Head.Phase != Removed {
 			a.epoch = max(a.epoch, r.Head.Epoch)
 		}
-		if a.at == nil && r.Head.Memory > 0 {
+		if a.at == nil && (r.Head.Memory > 0 || r.Head.Afresh) {
 			a.memory, a.disk = r.Head.Memory, r.Head.Disk
 		}
 		if a.at == nil {
@@ -313,21 +316,12 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.save(a)
 		}
 	case Rollback:
-		if c.Restart != nil {
-			a.Spec.Args, a.badCommand = c.Restart.Args, false
-		}
-		s.endRollback(a, "")
+		s.granted(a)
 	case Bury:
 		a.buried, a.buriedAt, a.lastOwner, a.failures = true, s.now, r.Head.LastOwner, 0
 	case Sweep:
 		s.forget(a)
 	}
-}
-
-func (s *Scheduler) endRollback(a *actor, failure string) {
-	a.Rollback, a.Restart = 0, nil
-	s.save(a)
-	a.request.finish(failure)
 }
 
 func (s *Scheduler) fail(a *actor, c *Command, r Result) {
@@ -342,6 +336,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	}
 	switch {
 	case c.Kind == Start && c.Storm && r.Outcome == Failed && a.failures < 3: // The store is the likelier cause, and this worker may have the actor's packs.
+	case c.Kind == Start && c.trial && r.Outcome == BadCommand && a.Rollback == 0:
+		s.beginUndo(a, r)
 	case c.Kind == Start:
 		n := c.worker.node
 		a.avoid(n)
@@ -367,7 +363,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 			a.reason, a.lastError = "", ""
 		}
 	case c.Kind == Stop && a.Restart != nil && c.RollbackID == a.RollbackID:
-		s.endRollback(a, r.Error)
+		s.callOff(a, r)
 	case c.Kind == Stop && (r.TargetAway || r.TargetFailed && c.target.node.draining()) && s.awaitsRestart(a.request):
 		a.avoid(c.target.node)
 		limit = time.Second
@@ -380,10 +376,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 			a.request.finish(r.Error)
 		}
 	case c.Kind == Rollback:
-		if a.request != nil && a.request.before == Suspended {
-			s.setPhase(a, Suspending)
-		}
-		s.endRollback(a, r.Error)
+		s.callOff(a, r)
 	}
 	s.backOff(a, limit)
 }

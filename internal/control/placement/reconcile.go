@@ -97,12 +97,12 @@ func (s *Scheduler) stall(a *actor, reason string) {
 
 // wantsRest reports whether an actor should be saved and owned by nobody.
 func (s *Scheduler) wantsRest(a *actor) bool {
-	return s.halted || a.Phase != Running || a.Rollback != 0
+	return s.halted || a.Phase != Running || a.Rollback != 0 || a.Undoing
 }
 
 // wantsForce reports whether an actor's instance on a worker is to end even if it cannot be saved.
 func (s *Scheduler) wantsForce(a *actor, n *node) bool {
-	return n.evicting() || s.halted || a.Rollback != 0
+	return n.evicting() || s.halted || a.rollsBack()
 }
 
 // steer stops or moves a running actor, if that is wished.
@@ -110,6 +110,10 @@ func (s *Scheduler) steer(a *actor) {
 	t, n := a.at, a.at.node
 	if a.Phase == Suspended {
 		s.setPhase(a, Suspending)
+	}
+	if a.Undoing { // Another Start has run the program after all.
+		a.Undoing = false
+		s.save(a)
 	}
 	if r := a.request; r.is(move) && (r.node == n.Name || r.sent && r.epoch != a.epoch) {
 		r.finish("")
@@ -131,7 +135,7 @@ func (s *Scheduler) steer(a *actor) {
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
 	case a.Restart != nil && !s.halted: // Unlike a rollback, it needs the last files.
-		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, worker: t})
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, worker: t})
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):
@@ -185,6 +189,7 @@ func (s *Scheduler) handOver(a *actor, to *node) {
 // follow acts on the head of an actor that no worker reports.
 func (s *Scheduler) follow(a *actor, h *Head) {
 	delete(s.bound, a)
+	s.takeCommand(a, h)
 	var t *tenure
 	if h.Owner != (lease.Owner{}) && h.Phase == Running {
 		t = s.tenure(h.Owner)
@@ -211,6 +216,8 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 			a.lastError = "its instance on " + t.node.Name + " was lost"
 		}
 		s.send(a, Command{Kind: Release, From: h.Owner, Unrun: unrun})
+	case a.Undoing:
+		s.undo(a, h)
 	case a.Rollback != 0:
 		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID, Restart: a.Restart})
 	case h.Phase == Exited:

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -20,9 +19,11 @@ const (
 
 // A Request is a user's wish that takes several steps. It is known for the term only.
 type Request struct {
-	kind   requestKind
-	node   string
-	before Phase
+	kind requestKind
+	node string
+	// rests says that a rollback has found its actor suspended, and rest why.
+	rests bool
+	rest  spec.Rest
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
@@ -166,25 +167,6 @@ func (s *Scheduler) SuspendAs(id string, why spec.Rest) *Request {
 
 // Resume lets a suspended actor run.
 func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
-
-// Rollback stops an actor and commits a kept generation again, which then runs.
-func (s *Scheduler) Rollback(id string, generation uint64) *Request {
-	return s.commitAgain(id, generation, nil)
-}
-
-// Restart saves and stops an actor, and has it run again without its processes.
-func (s *Scheduler) Restart(id string, r spec.Restart) *Request {
-	return s.commitAgain(id, math.MaxInt64, &r)
-}
-
-func (s *Scheduler) commitAgain(id string, generation uint64, restart *spec.Restart) *Request {
-	a := s.actors[id]
-	r := &Request{kind: rollback, before: a.Phase}
-	a.Rollback, a.RollbackID, a.Phase, a.IfIdle = generation, max(a.RollbackID+1, uint64(s.now)), Running, false
-	a.Paused, a.Restart, a.badCommand = false, restart, false
-	s.save(a)
-	return s.begin(id, r, Running)
-}
 
 func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
 	a := s.actors[id]

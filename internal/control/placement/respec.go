@@ -17,13 +17,13 @@ func (s *Scheduler) BeginUpdate(id, update string, growth int64) error {
 	return nil
 }
 
-// Respec takes the new spec in an actor's head. Its name stays.
+// Respec takes the new spec in an actor's head. Its name stays, and so does its command, which a restart may have changed since the head was read.
 func (s *Scheduler) Respec(id string, changed spec.Actor) {
 	a := s.actors[id]
 	if a == nil || a.Phase == "" {
 		return
 	}
-	changed.Name, changed.Env = a.Spec.Name, nil
+	changed.Name, changed.Args, changed.Env = a.Spec.Name, a.Spec.Args, nil
 	if a.Phase == Suspended { // The spec may have been read before the swap that suspended it.
 		changed = changed.AtRest(a.Rest())
 	}

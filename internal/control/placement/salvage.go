@@ -48,7 +48,7 @@ func (s *Scheduler) cutHolder(a *actor) *node {
 // It reports whether it has sent that command, which it does once. Precondition: the head's owner no longer runs the actor.
 func (s *Scheduler) salvage(a *actor, h *Head, to *node) bool {
 	n := s.cutHolder(a)
-	if n == nil || n == to || n.StoreAway || h.Owner.Node == "" || a.Rollback != 0 {
+	if n == nil || n == to || n.StoreAway || h.Owner.Node == "" {
 		return false
 	}
 	a.stored = true

@@ -43,6 +43,8 @@ type View struct {
 	// Failures counts the steps that have failed in a row.
 	Failures   int
 	BadCommand bool
+	// FailedRestart is why the restart of RollbackID has failed, if that happened in this term.
+	FailedRestart Result
 }
 
 // Lookup returns the ID of the actor with a name, or "".
@@ -74,7 +76,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	v := View{
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
-		Busy: a.Phase == Creating || a.Rollback != 0 || a.request != nil && !a.request.done,
+		FailedRestart: a.failedRestart, Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
 	}
 	t := s.tally(a)
 	if v.State = s.stateOf(t); t.under != nil {

@@ -3,7 +3,9 @@ package request
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"hash"
@@ -103,6 +105,12 @@ type Attempt struct {
 
 // Key is the same for all attempts at the call. It is empty if that has no request id.
 func (a *Attempt) Key() string { return a.entry.Key }
+
+// Number is like Key, and is not 0. Without a request id it is new each time.
+func (a *Attempt) Number() uint64 {
+	sum := sha256.Sum256([]byte(cmp.Or(a.entry.Key, rand.Text())))
+	return binary.BigEndian.Uint64(sum[:])>>2 + 1 // An older leader counts on from it.
+}
 
 // MarkLocked records that the call begins to take effect. The mark reaches etcd in one transaction
 // with the first write that the scheduler makes under this hold of the lock, and before any command.

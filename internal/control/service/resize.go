@@ -20,10 +20,13 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// checkControls refuses what a node of the release before would drop.
-func checkControls(t *leader.Term, what string) (err error) {
+// checkControls refuses what a node of version 4 would drop.
+func checkControls(t *leader.Term, what string) error { return checkVersion(t, version.Controls, what) }
+
+// checkVersion refuses what the cluster is too old for.
+func checkVersion(t *leader.Term, least version.Version, what string) (err error) {
 	t.Read(func(s leader.State) {
-		if s.Version() < version.Controls {
+		if s.Version() < least {
 			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s needs every node to be of this release: finish the upgrade", what)
 		}
 	})

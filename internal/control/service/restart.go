@@ -3,22 +3,34 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// Restart implements the API. See journal/restart-and-update.md.
+// A restart is one attempt at that call. The scheduler carries the wish out, whether or not an attempt waits, and the head
+// records how it has ended. So all attempts read their answer in the same way. See journal/restart-and-update.md.
+type restart struct {
+	updateService
+	id string
+	// wish names the restart in the record and the head.
+	wish  uint64
+	since baseline
+}
+
+// Restart implements the API.
 func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
 	t := svc.term
 	return once(ctx, t, req.Msg, func(try *request.Attempt) (*v1.RestartResponse, error) {
@@ -26,105 +38,107 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 		if err != nil {
 			return nil, err
 		}
-		var undo *spec.Restart
-		var stopped uint64
-		if try.Earlier != nil {
-			stopped = try.Earlier.Since
-		} else {
-			end, err := t.Requests.TakeTurn(ctx, "restart "+id) // None may undo another's.
-			if err != nil {
-				return nil, err
-			}
-			defer end()
-			if undo, stopped, err = svc.beginRestart(ctx, try, id, req.Msg.Args); err != nil {
-				return nil, err
-			}
-		}
-		v, err := svc.endRestart(id, undo)
-		if err == nil && try.Earlier != nil && len(req.Msg.Args) > 0 && !slices.Equal(v.Spec.Args, req.Msg.Args) {
-			err = rpc.Errorf(connect.CodeAborted, "%s has another program: its restart failed, or a later one has overtaken it", v.Spec.Name)
-		}
-		if err = cmp.Or(err, t.SyncWithStore(ctx)); err != nil {
+		r := restart{updateService: svc, id: id, wish: try.Number()}
+		if r.since, err = svc.losses.baseline(ctx, try, id, true); err != nil {
 			return nil, err
 		}
-		if stopped != 0 {
-			if err := svc.losses.intact(ctx, id, baseline{epoch: stopped, last: stopped, faults: true}); err != nil {
+		end, err := t.Requests.TakeTurn(ctx, "restart "+id) // Each program gets its chance to start.
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+		if try.Earlier == nil {
+			if err := r.begin(ctx, try, req.Msg.Args); err != nil {
 				return nil, err
 			}
+		}
+		v, h, err := r.await(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(t.SyncWithStore(ctx), r.judge(ctx, v, h)); err != nil {
+			return nil, err
 		}
 		a, err := svc.describer.conclude(ctx, v)
 		return &v1.RestartResponse{Actor: a}, err
 	})
 }
 
-// beginRestart returns once the actor's head has the restart, with the way back and the epoch that was running, or 0.
-func (svc updateService) beginRestart(ctx context.Context, try *request.Attempt, id string, args []string) (undo *spec.Restart, stopped uint64, _ error) {
-	t := svc.term
-	h, err := t.Heads.Get(ctx, id)
-	if err = cmp.Or(err, checkControls(t, "a restart")); err != nil {
-		return nil, 0, err
+// begin makes the wish, unless the head has it from before a loss of the index.
+func (r restart) begin(ctx context.Context, try *request.Attempt, args []string) error {
+	h, err := r.term.Heads.Get(ctx, r.id)
+	if err = cmp.Or(err, checkVersion(r.term, version.Trials, "a restart")); err != nil {
+		return err
+	}
+	if _, granted := h.Wish(r.wish); granted {
+		return nil
 	}
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
-		return nil, 0, connect.NewError(connect.CodeInvalidArgument, err)
+		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := svc.saveFiles(ctx, id); err != nil {
-		return nil, 0, err
-	}
-	if h, err = t.Heads.Get(ctx, id); err != nil {
-		return nil, 0, err
-	}
-	err = t.Request(t.Context(), id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
-		if undo = (&spec.Restart{Args: v.Spec.Args, Undo: true, ExitCode: h.ExitCode}); len(args) == 0 {
+	return r.term.Request(ctx, r.id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
+		if tx.Halted() {
+			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the cluster is halted: bring it up first")
+		}
+		if len(args) == 0 {
 			args = v.Spec.Args
 		}
-		tx.Note(id, feed.Restart, caller.Name(ctx))
-		if v.State == placement.StateRunning {
-			stopped = v.Epoch
+		tx.Note(r.id, feed.Restart, caller.Name(ctx))
+		try.MarkLocked(ledger.Mark{Actor: r.id, Since: r.since.epoch})
+		tx.Restart(r.id, args, r.wish)
+		return nil, nil
+	})
+}
+
+// await returns the actor and its head once the restart is over. One whose program runs can then no longer be undone.
+func (r restart) await(ctx context.Context) (v placement.View, h heads.Head, err error) {
+	for err == nil {
+		v, err = r.term.Watch(ctx, r.id, func(v placement.View) (bool, error) {
+			done, err := leader.Settled(v)
+			halted := v.State == placement.StateSuspended && v.Phase != placement.Suspended
+			return done && !halted && v.Restart == nil && !v.Undoing, err
+		})
+		if err == nil {
+			h, err = r.term.Heads.Get(ctx, r.id)
 		}
-		try.MarkLocked(ledger.Mark{Actor: id, Since: stopped})
-		return tx.Restart(id, spec.Restart{Args: args}), nil
-	})
-	return undo, stopped, err
+		if err != nil || !h.Tries(r.wish) || v.State != placement.StateRunning {
+			return v, h, err
+		}
+		if v.Epoch > h.Wishes[len(h.Wishes)-1].Epoch {
+			swap, cancel := context.WithTimeout(ctx, storeTimeout)
+			h, err = r.repo.Heads.ConfirmRestart(swap, r.id, r.wish)
+			cancel()
+			return v, h, err
+		}
+		err = timers.Sleep(ctx, again) // A new leader has yet to hear that the old instance is gone.
+	}
+	return v, h, err
 }
 
-// saveFiles makes sure that stopping the actor loses none. One whose processes cannot be saved is made to exit.
-func (svc updateService) saveFiles(ctx context.Context, id string) error {
-	v, _ := svc.term.Actor(id)
-	if v.State != placement.StateRunning {
-		return nil
+// judge returns the error that a restart which is over has earned, if any. A loss of work comes first.
+func (r restart) judge(ctx context.Context, v placement.View, h heads.Head) error {
+	wish, granted := h.Wish(r.wish)
+	made := granted && !wish.Undone && !h.Tries(r.wish)
+	if made { // What its program has lost since is no part of the call.
+		r.since.last = wish.Epoch
 	}
-	err := svc.saveNow(ctx, id)
-	if now, _ := svc.term.Actor(id); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		return err
-	} else if now.State != placement.StateRunning {
-		return nil
-	}
-	if _, err := svc.checkpoints.clients.Worker(v.Address).KillProgram(ctx, connect.NewRequest(&v1.KillProgramRequest{Id: id, Epoch: v.Epoch})); err != nil {
+	if err := r.since.check(ctx, h); err != nil && made {
+		return rpc.Errorf(connect.CodeAborted, "it has been restarted, but before that %s", rpc.Message(err))
+	} else if err != nil || made {
 		return err
 	}
-	_, err = svc.term.Watch(ctx, id, func(now placement.View) (bool, error) {
-		done, err := leader.Settled(now)
-		return done && (now.State != placement.StateRunning || now.Epoch != v.Epoch), err
-	})
-	return err
-}
-
-// endRestart waits for the program to run, whether or not the caller stays. If that cannot be, it makes undo, unless that is nil.
-func (svc updateService) endRestart(id string, undo *spec.Restart) (placement.View, error) {
-	t := svc.term
-	v, err := t.Watch(t.Context(), id, func(v placement.View) (bool, error) {
-		done, err := leader.Settled(v)
-		return v.Restart == nil && (done || v.BadCommand), err
-	})
-	if err != nil || !v.BadCommand {
-		return v, err
+	var failure placement.Result
+	if v.RollbackID == r.wish {
+		failure = v.FailedRestart
 	}
-	if undo == nil {
-		return v, rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: restart it with another program, or roll it back", v.Spec.Name, v.LastError)
+	name, why := v.Spec.Name, cmp.Or(failure.Error, "its program has not started")
+	switch {
+	case wish.Undone && v.State == placement.StateExited:
+		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it has exited, and keeps its files", name, why)
+	case wish.Undone || failure.Outcome == placement.BadCommand:
+		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it is as it was before", name, why)
+	case granted:
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s was suspended before its new program had started: resume it", name)
 	}
-	err = t.Request(t.Context(), id, func(tx leader.Tx, _ placement.View) (*placement.Request, error) { return tx.Restart(id, *undo), nil })
-	if err == nil {
-		_, err = svc.endRestart(id, nil)
-	}
-	return v, cmp.Or(err, rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it is as it was before", v.Spec.Name, v.LastError))
+	return rpc.Errorf(connect.CodeFailedPrecondition, "%s was not restarted: %s", name, cmp.Or(failure.Error, "its program cannot be run, or it could not be saved"))
 }

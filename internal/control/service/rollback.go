@@ -29,7 +29,13 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 			a, err := svc.endRollback(ctx, try)
 			return &v1.RollbackResponse{Actor: a}, err
 		}
+		wish := try.Number()
 		h, err := svc.term.Heads.Named(ctx, name)
+		if _, granted := h.Wish(wish); granted { // The call's mark was lost with the index.
+			try.Earlier = &ledger.Mark{Actor: h.ID}
+			a, err := svc.endRollback(ctx, try)
+			return &v1.RollbackResponse{Actor: a}, err
+		}
 		if err == nil {
 			err = cmp.Or(checkKept(name, h, generation), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
 		}
@@ -47,7 +53,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		a, err := svc.change(ctx, h.ID, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 			tx.Note(v.ID, feed.Rollback, caller.Name(ctx))
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
-			return tx.Rollback(v.ID, generation), nil
+			return tx.Rollback(v.ID, generation, wish), nil
 		})
 		return &v1.RollbackResponse{Actor: a}, err
 	})
@@ -64,7 +70,7 @@ func (svc lifecycleService) endRollback(ctx context.Context, try *request.Attemp
 		return nil, err
 	}
 	h, err := svc.term.Heads.Get(ctx, a.Id)
-	if err == nil && !slices.ContainsFunc(h.Kept, func(k heads.Kept) bool {
+	if _, granted := h.Wish(try.Number()); err == nil && !granted && !slices.ContainsFunc(h.Kept, func(k heads.Kept) bool {
 		return k.Generation > try.Earlier.Generation && fmt.Sprint(k.Manifest) == try.Earlier.Manifest
 	}) {
 		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)

@@ -252,7 +252,7 @@ func (u *update) apply(h heads.Head) (spec.Actor, error) {
 	if err := bare.Validate(); err != nil {
 		return a, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return a, checkFits(a.Name, h.Footprint.Memory, h.Spec.Memory, a.Memory)
+	return a, checkFits(a.Name, h.HeldMemory(), h.Spec.Memory, a.Memory)
 }
 
 func withLabels(old, set map[string]string, remove []string) map[string]string {

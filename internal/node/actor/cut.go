@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -60,6 +61,9 @@ func (in *saver) cutAndCommit(ctx context.Context, req request) saved {
 		Save:    func(c *engine.Cut) error { return k.save(ctx, c) },
 	})
 	if k.taken(); err != nil && !errors.Is(err, obstacle.Lost) {
+		if k.result.err == nil && ctx.Err() == nil && !errors.Is(err, engine.ErrFrozen) {
+			err = &life.CaptureError{Err: err}
+		}
 		return saved{err: err}
 	}
 	return k.result

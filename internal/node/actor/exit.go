@@ -32,26 +32,37 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	if err := errors.Join(in.awaitFrozen(ctx), in.finishPromotion(ctx)); err != nil {
 		return err
 	}
-	err := in.commitExit(ctx, code)
+	_, err := in.commitExit(ctx, code, in.uploadPatiently)
 	for cuts := 1; cuts < policy.MostSaves && isLost(err); cuts++ {
-		err = in.commitExit(ctx, code)
-	}
-	if err == nil {
-		in.watermark.commit(last)
+		_, err = in.commitExit(ctx, code, in.uploadPatiently)
 	}
 	return err
 }
 
-func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
+// uploadPatiently repeats an upload for as long as it can succeed.
+func (in *Instance) uploadPatiently(ctx context.Context, cut snapshot.Cut) (*snapshot.Upload, error) {
+	writer := in.writer.Load()
+	return backoff.Retry(ctx, func() (*snapshot.Upload, error) {
+		upload, err := writer.Upload(ctx, cut)
+		if isLost(err) || errors.Is(err, heads.ErrFenced) {
+			err = backoff.Permanent(err)
+		}
+		return upload, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryAfter)), backoff.WithMaxElapsedTime(0),
+		backoff.WithNotify(func(err error, _ time.Duration) { writer.Stalled(err) }))
+}
+
+// commitExit reports whether it has come as far as the commit, which may then land in spite of an error.
+func (in *Instance) commitExit(ctx context.Context, code int, store func(context.Context, snapshot.Cut) (*snapshot.Upload, error)) (sent bool, err error) {
 	// If the volume has failed, the exit may be the node's doing.
 	cut, err := in.volume.CutContext(ctx)
 	if err != nil {
-		return fmt.Errorf("cut the files: %w", err)
+		return false, fmt.Errorf("cut the files: %w", err)
 	}
 	defer cut.Close(false)
 	files, err := cut.Change()
 	if err != nil {
-		return fmt.Errorf("cut the files: %w", err)
+		return false, fmt.Errorf("cut the files: %w", err)
 	}
 	writer, at := in.writer.Load(), time.Now()
 	changes := []page.Change{files, cut.Unlinked(), in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
@@ -59,19 +70,14 @@ func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	defer in.commands.Settle(false)
 	changes = append(changes, in.commands.Changes()...)
 	defer func() { in.resave(err, changes, nil) }()
-	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
-		upload, err := writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
-		if isLost(err) || errors.Is(err, heads.ErrFenced) {
-			err = backoff.Permanent(err)
-		}
-		return upload, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryAfter)), backoff.WithMaxElapsedTime(0),
-		backoff.WithNotify(func(err error, _ time.Duration) { writer.Stalled(err) }))
+	upload, err := store(ctx, snapshot.Cut{At: at, Changes: changes})
 	if err = errors.Join(err, in.volume.Err()); err != nil {
-		return err
+		return false, err
 	}
-	_, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code})
-	return err
+	if _, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err == nil {
+		in.watermark.commit(last)
+	}
+	return true, err
 }
 
 // awaitFrozen returns once nothing can change the volume. A process that waits in the kernel

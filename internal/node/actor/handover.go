@@ -157,6 +157,7 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (heads
 	case kept := <-c.uploaded:
 		return kept, nil
 	case <-c.done:
+		in.departure.last = nil
 		return heads.Kept{}, c.result.err
 	}
 }

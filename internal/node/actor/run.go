@@ -3,7 +3,6 @@ package actor
 import (
 	"context"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/node/command"
@@ -104,11 +103,6 @@ func (in *Instance) watchProgram() {
 	case <-time.After(lastOutput):
 	}
 	in.exited <- code
-}
-
-// KillProgram has the instance exit.
-func (in *parts) KillProgram() error {
-	return in.tree.Session(mainSession).SignalGroup(syscall.SIGKILL, func(bool) error { return nil })
 }
 
 type logWriter struct {

@@ -87,6 +87,7 @@ func (h *handover) try(s Step, then func(Result)) {
 	s.Delay, h.delay = h.delay, 0
 	began := h.node.now
 	h.do(s, func(r Result) {
+		_, uncaptured := errors.AsType[*CaptureError](r.Err)
 		switch remote := s.Kind == Warm || s.Kind == Send; {
 		case overtaken():
 			h.abort(ErrStale)
@@ -98,6 +99,8 @@ func (h *handover) try(s Step, then func(Result)) {
 		case s.Kind == Warm && errors.Is(r.Err, context.DeadlineExceeded):
 			h.warms = false // A target that is only slow makes for a longer blackout, and nothing worse.
 			then(r)
+		case uncaptured && h.order.OrExit:
+			h.terminate()
 		case remote:
 			h.abort(&TargetError{h.order.To.Node, r.Err})
 		default:
@@ -145,8 +148,11 @@ func (h *handover) cut() {
 	})
 }
 
+// fenced calls then once the instance cannot run even if the worker dies, as it must not after its last commit.
+func (h *handover) fenced(then func()) { h.try(Step{Kind: Fence}, func(Result) { then() }) }
+
 func (h *handover) commit(accepts bool) {
-	h.try(Step{Kind: Fence}, func(Result) {
+	h.fenced(func() {
 		h.awaitLastCommit()
 		h.do(Step{Kind: Commit, Owner: h.order.To, Accepts: accepts}, func(r Result) {
 			switch {
@@ -161,6 +167,25 @@ func (h *handover) commit(accepts bool) {
 			default:
 				// The reply waits for the end, as the node may be about to stop.
 				h.cause, h.ended = ErrSuspended, func() { h.finish(nil) }
+			}
+		})
+	})
+}
+
+// terminate commits the actor's files as those of an exit. Its processes are only frozen until that has worked.
+func (h *handover) terminate() {
+	h.fenced(func() {
+		h.become(Exiting)
+		h.awaitLastCommit()
+		h.do(Step{Kind: Terminate}, func(r Result) {
+			switch {
+			case errors.Is(r.Err, snapshot.ErrVoid):
+				h.node.ready.Changed = true // It is stuck no longer.
+				h.abort(fmt.Errorf("save: %w", r.Err))
+			case r.Err != nil:
+				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.
+			default:
+				h.cause, h.ended = &ExitError{TerminatedCode}, func() { h.finish(nil) }
 			}
 		})
 	})

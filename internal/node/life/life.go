@@ -221,10 +221,14 @@ func (l *life) own(head heads.Head) {
 
 // thaw lets the instance run, and then calls then. If it cannot, the instance ends.
 func (l *life) thaw(then func()) {
+	ran := l.ran
 	if l.cause == nil {
 		l.ran = l.plan.Epoch
 	}
 	l.do(Step{Kind: Thaw, Head: l.head}, func(r Result) {
+		if r.Unrun {
+			l.ran = ran
+		}
 		if r.Err != nil {
 			l.fail(r.Err)
 			return

@@ -46,6 +46,8 @@ const (
 	Commit StepKind = "commit"
 	// Exit commits its files, its output and Code. It too waits for the store.
 	Exit StepKind = "exit"
+	// Terminate is Exit for a program that still lives. After a snapshot.ErrVoid the instance may run on.
+	Terminate StepKind = "terminate"
 	// End removes whatever there is of it, for Cause.
 	End StepKind = "end"
 )
@@ -102,7 +104,9 @@ type Result struct {
 	Ahead bool
 	// Accepts says that the release of the worker which a Send has reached knows the Accept step.
 	Accepts bool
-	Err     error
+	// Unrun says that a Thaw has failed because the actor's program cannot be run.
+	Unrun bool
+	Err   error
 }
 
 // An Occasion is why an instance is made.
@@ -146,3 +150,13 @@ var (
 type ExitError struct{ Code int }
 
 func (e *ExitError) Error() string { return fmt.Sprintf("exited with code %d", e.Code) }
+
+// TerminatedCode is the exit code after a Terminate: that of a program which SIGKILL has ended.
+const TerminatedCode = 128 + 9
+
+// A CaptureError is the failure of a Round or a Cut to capture the actor, before the store had any part in it.
+type CaptureError struct{ Err error }
+
+func (e *CaptureError) Error() string { return e.Err.Error() }
+
+func (e *CaptureError) Unwrap() error { return e.Err }

@@ -41,18 +41,6 @@ func (w actorService) Resize(ctx context.Context, req *connect.Request[v1.Resize
 	return connect.NewResponse(&v1.ResizeResponse{}), nil
 }
 
-// KillProgram implements the API.
-func (w actorService) KillProgram(_ context.Context, req *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error) {
-	r := w.find(req.Msg.Id)
-	if !r.live() || r.epoch != req.Msg.Epoch {
-		return nil, errGone
-	}
-	if err := r.KillProgram(); err != nil {
-		return nil, r.explain(connect.CodeFailedPrecondition, err)
-	}
-	return connect.NewResponse(&v1.KillProgramResponse{}), nil
-}
-
 // Logs implements the API.
 func (w actorService) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
 	return w.follow(ctx, req.Msg, stream, outlog.LogSpace, Instance.Logs)

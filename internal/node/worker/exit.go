@@ -6,9 +6,9 @@ import (
 )
 
 // recordExit commits a program's exit, and then sends the durable replies that no checkpoint had let through.
-func (r *running) recordExit(ctx context.Context, code int) error {
+func (r *running) recordExit(ctx context.Context, commit func() error) error {
 	overdue := r.connections.Overdue()
-	if err := r.Exit(ctx, code); err != nil || overdue == nil {
+	if err := commit(); err != nil || overdue == nil {
 		return err
 	}
 	netns, err := r.NetNS()

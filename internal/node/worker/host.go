@@ -51,7 +51,7 @@ type Instance interface {
 	Status() actor.Status
 	Checkpoint(ctx context.Context, name string) (uint64, error)
 	Resize(ctx context.Context) error
-	KillProgram() error
+	TryProgram(ctx context.Context, args []string) error
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
 	Settle(ctx context.Context)
@@ -77,6 +77,7 @@ type Steps interface {
 	Fence(ctx context.Context) error
 	Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error)
 	Exit(ctx context.Context, code int) error
+	Terminate(ctx context.Context) error
 	End(cause error)
 	Exited() <-chan int
 	Done() <-chan struct{}

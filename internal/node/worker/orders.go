@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -47,6 +48,9 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	if m.ToAddress != "" {
 		s.passKeys(m.Id)
 	}
+	if bad := s.tryProgram(ctx, m); bad != nil {
+		return connect.NewResponse(&v1.Outcome{Result: v1.Outcome_RESULT_BAD_COMMAND, Error: text(bad.Error())}), nil
+	}
 	ifUnrun := m.Lags && !s.worker.crawls(m.Id)
 	if kind == life.Evict && m.Committed {
 		if r := s.worker.find(m.Id); r != nil && r.epoch == m.Epoch {
@@ -55,7 +59,25 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	} else if kind == life.Evict && !m.Lags && !s.worker.starved(ctx, m.Id) {
 		return connect.NewResponse(&v1.Outcome{Result: v1.Outcome_RESULT_STALE}), nil
 	}
-	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress, IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun})
+	return s.obey(ctx, &life.Order{
+		Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress,
+		IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun, OrExit: len(m.RestartArgs) > 0,
+	})
+}
+
+// tryTimeout bounds the trial of a restart's program. An actor that is too wedged for one must still be restarted.
+const tryTimeout = 10 * time.Second
+
+// tryProgram returns why the restart that a stop is for could not run its program, or nil.
+func (s orders) tryProgram(ctx context.Context, m *v1.StopRequest) *actor.StartError {
+	r := s.worker.find(m.Id)
+	if len(m.RestartArgs) == 0 || !r.live() || r.epoch != m.Epoch {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
+	bad, _ := errors.AsType[*actor.StartError](r.TryProgram(ctx, m.RestartArgs))
+	return bad
 }
 
 // Prepare implements the API.

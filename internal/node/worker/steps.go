@@ -92,6 +92,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		res.Rehearsal, res.Err = l.rebuild(ctx, s.Plan)
 	case life.Thaw:
 		res.Err = l.thaw(ctx, r, s.Head)
+		_, res.Unrun = errors.AsType[*actor.StartError](res.Err)
 	case life.Open:
 		res.Err = r.Open(ctx, s.Head)
 	case life.Round:
@@ -109,7 +110,9 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 			l.worker.noteMove(r)
 		}
 	case life.Exit:
-		res.Err = r.recordExit(ctx, s.Code)
+		res.Err = r.recordExit(ctx, func() error { return r.Exit(ctx, s.Code) })
+	case life.Terminate:
+		res.Err = r.recordExit(ctx, func() error { return r.Terminate(ctx) })
 	case life.End:
 		l.end(r, s.Cause)
 		res.Ahead = r != nil && r.Status().CutHolder != ""

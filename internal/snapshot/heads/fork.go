@@ -65,6 +65,9 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 		child.FirstName = spec.Qualify(from, spec.Bare(child.FirstName))
 	}
 	child.Push(Kept{CutAt: m.CutAt, Manifest: source.Manifest, Afresh: source.Afresh})
+	if source.Afresh {
+		child.Needs, child.Footprint.Memory = nil, 0
+	}
 	keys, err := t.cluster().Fork(newID, parent.ID, parent.Keys, m.Reads(source.Manifest))
 	if err = cmp.Or(err, t.setKeys(&child, keys)); err != nil {
 		return Head{}, err

@@ -74,6 +74,10 @@ type Head struct {
 	Unrun bool `json:"unrun,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
+	// Wishes are the last few rollbacks and restarts, oldest first.
+	Wishes []Wish `json:"wishes,omitempty"`
+	// Trial is set from a restart until its program is known to have started.
+	Trial *Trial `json:"trial,omitempty"`
 	// Losses are the last few times that it went back, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
 	// Ran adds up for how long its instances had run at their last commits, each by its own monotonic clock.
@@ -168,7 +172,7 @@ func (h Head) NextGeneration() uint64 { return max(h.Generation, h.Used) + 1 }
 // Push adds k as the next generation. A name moves to it from an older one.
 func (h *Head) Push(k Kept) {
 	h.Generation, h.Used = h.NextGeneration(), 0
-	h.Abandoned, h.Unrun, h.RollbackID = false, false, 0
+	h.Abandoned, h.Unrun, h.RollbackID, h.Trial = false, false, 0, nil
 	k.Generation = h.Generation
 	for i := range h.Kept {
 		if h.Kept[i].Name == k.Name {
@@ -227,7 +231,7 @@ type sealedHead struct {
 
 func (h Head) encode() ([]byte, error) {
 	if h.Encrypted() {
-		privateSpec{}.into(&h.Spec)
+		privateSpec{}.into(&h)
 	}
 	body, err := json.Marshal(h)
 	if err != nil {

@@ -16,16 +16,25 @@ type privateSpec struct {
 	Args      []string `json:"args,omitempty"`
 	Env       []string `json:"env,omitempty"`
 	URLSecret string   `json:"url_secret,omitempty"`
+	// TrialArgs are those of [Trial].
+	TrialArgs []string `json:"trial_args,omitempty"`
 }
 
-func privateOf(a spec.Actor) privateSpec {
-	return privateSpec{slices.Clone(a.Args), slices.Clone(a.Env), a.URLSecret}
+func privateOf(h *Head) privateSpec {
+	return privateSpec{slices.Clone(h.Spec.Args), slices.Clone(h.Spec.Env), h.Spec.URLSecret, h.Trial.args()}
 }
 
-func (p privateSpec) into(a *spec.Actor) { a.Args, a.Env, a.URLSecret = p.Args, p.Env, p.URLSecret }
+func (p privateSpec) into(h *Head) {
+	h.Spec.Args, h.Spec.Env, h.Spec.URLSecret = p.Args, p.Env, p.URLSecret
+	if h.Trial != nil {
+		h.Trial = new(*h.Trial) // Copies of a head share it.
+		h.Trial.Args = p.TrialArgs
+	}
+}
 
-func (p privateSpec) isOf(a spec.Actor) bool {
-	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret
+func (p privateSpec) isOf(h *Head) bool {
+	a := h.Spec
+	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret && slices.Equal(p.TrialArgs, h.Trial.args())
 }
 
 // Encrypted reports whether the actor has keys.
@@ -53,19 +62,19 @@ func (h *Head) unlock(source keyring.Source) {
 		h.locked = fmt.Errorf("open %s: %w", spec.Bare(h.Spec.Name), err)
 		return
 	}
-	private.into(&h.Spec)
-	h.Ring, h.private = ring, privateOf(h.Spec)
+	private.into(h)
+	h.Ring, h.private = ring, privateOf(h)
 }
 
 // encryptSpec brings Private up to date with the spec.
 func (h *Head) encryptSpec() error {
-	if !h.Encrypted() || h.Private != nil && h.private.isOf(h.Spec) {
+	if !h.Encrypted() || h.Private != nil && h.private.isOf(h) {
 		return nil
 	}
 	if h.Ring == nil {
 		return h.locked
 	}
-	h.private = privateOf(h.Spec)
+	h.private = privateOf(h)
 	record, err := format.EncodeRecord(h.private)
 	h.Private = h.Ring.Own(format.HeadPrefix+h.ID).Encrypt(nil, record)
 	return err

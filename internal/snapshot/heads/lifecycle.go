@@ -3,12 +3,10 @@ package heads
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // Create writes the first head of an actor, at generation 0. Its first owner,
@@ -123,6 +121,10 @@ func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest) (Head, er
 			return ErrFenced
 		}
 		h.State, h.Due, h.Rest, h.Spec = Suspended, false, why, h.Spec.AtRest(why)
+		if h.Trial != nil { // Only a resumption tries its program now, and the way back must not undo that.
+			h.Trial = new(*h.Trial)
+			h.Trial.Rests = false
+		}
 		return nil
 	})
 }
@@ -143,66 +145,6 @@ func (t *Table) Remove(ctx context.Context, id string) error {
 		return nil
 	})
 	return err
-}
-
-// Rollback commits a kept generation again as the newest, and leaves the actor
-// suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
-// If seen has a RollbackID, a repetition does nothing while that generation is the newest.
-func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
-	return t.commitAgain(ctx, seen, func(h *Head) (Kept, error) { return h.restorable(generation) })
-}
-
-// Restart is like [Table.Rollback], but commits the newest generation again without its processes.
-func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, error) {
-	return t.commitAgain(ctx, seen, func(h *Head) (Kept, error) {
-		target := h.Latest()
-		switch n := len(h.Kept); {
-		case n == 0:
-			return target, fmt.Errorf("it has never been saved: %w", ErrNotFound)
-		case !r.Undo:
-			target.Afresh, target.Final = true, false
-		case n == 1 || !target.Afresh:
-			return target, fmt.Errorf("the generation before its restart: %w", ErrNotFound)
-		default:
-			target = h.Kept[n-2]
-		}
-		h.Spec.Args, h.ExitCode = r.Args, r.ExitCode
-		return target, nil
-	})
-}
-
-// commitAgain makes the generation that choose returns the newest.
-func (t *Table) commitAgain(ctx context.Context, seen Head, choose func(*Head) (Kept, error)) (Head, error) {
-	var pushed Kept
-	return t.Update(ctx, seen.ID, func(h *Head, again bool) error {
-		if again && h.Has(pushed) || seen.RollbackID != 0 && h.RollbackID == seen.RollbackID {
-			return ErrDone
-		}
-		if h.Owned() || !h.StandsAs(seen.Token) {
-			return ErrFenced
-		}
-		target, err := choose(h)
-		if err != nil {
-			return err
-		}
-		m, err := t.packs.Manifest(ctx, target.Manifest)
-		if err != nil {
-			return err
-		}
-		h.lose(target)
-		h.hold(target.Generation, true, wallclock.Now())
-		now := time.Now()
-		h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final})
-		h.State, h.Due, h.Needs, h.Footprint, h.RollbackID = Exited, !target.Final, m.Needs, m.Footprint, seen.RollbackID
-		if !target.Final {
-			h.State, h.ExitCode = Suspended, 0
-		}
-		if target.Afresh {
-			h.Needs, h.Footprint.Memory = nil, 0
-		}
-		pushed = h.Latest()
-		return nil
-	})
 }
 
 // Has reports whether h keeps that generation with that manifest.

@@ -146,7 +146,7 @@ var Bugs = []Bug{
 		"internal/control/request/once.go", "dropped = append(dropped, l.Put(e)...)", "_ = e",
 	}}},
 	{"rollback-to-latest", judge.Branches, history.Branching, times(1, "calm"), []Edit{{
-		"internal/snapshot/heads/lifecycle.go", "return h.restorable(generation)", "return h.restorable(0)",
+		"internal/snapshot/heads/rollback.go", "h.restorable(generation)", "h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
 		"internal/control/service/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",

@@ -79,9 +79,6 @@ const (
 	WorkerServiceResetForwardedProcedure = "/stet.v1.WorkerService/ResetForwarded"
 	// WorkerServiceResizeProcedure is the fully-qualified name of the WorkerService's Resize RPC.
 	WorkerServiceResizeProcedure = "/stet.v1.WorkerService/Resize"
-	// WorkerServiceKillProgramProcedure is the fully-qualified name of the WorkerService's KillProgram
-	// RPC.
-	WorkerServiceKillProgramProcedure = "/stet.v1.WorkerService/KillProgram"
 	// WorkerServiceCheckpointProcedure is the fully-qualified name of the WorkerService's Checkpoint
 	// RPC.
 	WorkerServiceCheckpointProcedure = "/stet.v1.WorkerService/Checkpoint"
@@ -411,8 +408,6 @@ type WorkerServiceClient interface {
 	ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error)
 	// Resize gives an instance the limits that its head has.
 	Resize(context.Context, *connect.Request[v1.ResizeRequest]) (*connect.Response[v1.ResizeResponse], error)
-	// KillProgram has an instance exit, which saves its files even if its processes cannot be saved.
-	KillProgram(context.Context, *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error)
 	// In these calls, name holds the actor's ID.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	Exec(context.Context) *connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
@@ -491,12 +486,6 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(workerServiceMethods.ByName("Resize")),
 			connect.WithClientOptions(opts...),
 		),
-		killProgram: connect.NewClient[v1.KillProgramRequest, v1.KillProgramResponse](
-			httpClient,
-			baseURL+WorkerServiceKillProgramProcedure,
-			connect.WithSchema(workerServiceMethods.ByName("KillProgram")),
-			connect.WithClientOptions(opts...),
-		),
 		checkpoint: connect.NewClient[v1.CheckpointRequest, v1.CheckpointResponse](
 			httpClient,
 			baseURL+WorkerServiceCheckpointProcedure,
@@ -536,7 +525,6 @@ type workerServiceClient struct {
 	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	resetForwarded *connect.Client[v1.ResetForwardedRequest, v1.ResetForwardedResponse]
 	resize         *connect.Client[v1.ResizeRequest, v1.ResizeResponse]
-	killProgram    *connect.Client[v1.KillProgramRequest, v1.KillProgramResponse]
 	checkpoint     *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
 	exec           *connect.Client[v1.ExecRequest, v1.ExecResponse]
 	logs           *connect.Client[v1.LogsRequest, v1.Record]
@@ -593,11 +581,6 @@ func (c *workerServiceClient) Resize(ctx context.Context, req *connect.Request[v
 	return c.resize.CallUnary(ctx, req)
 }
 
-// KillProgram calls stet.v1.WorkerService.KillProgram.
-func (c *workerServiceClient) KillProgram(ctx context.Context, req *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error) {
-	return c.killProgram.CallUnary(ctx, req)
-}
-
 // Checkpoint calls stet.v1.WorkerService.Checkpoint.
 func (c *workerServiceClient) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
 	return c.checkpoint.CallUnary(ctx, req)
@@ -640,8 +623,6 @@ type WorkerServiceHandler interface {
 	ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error)
 	// Resize gives an instance the limits that its head has.
 	Resize(context.Context, *connect.Request[v1.ResizeRequest]) (*connect.Response[v1.ResizeResponse], error)
-	// KillProgram has an instance exit, which saves its files even if its processes cannot be saved.
-	KillProgram(context.Context, *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error)
 	// In these calls, name holds the actor's ID.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	Exec(context.Context, *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) error
@@ -716,12 +697,6 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(workerServiceMethods.ByName("Resize")),
 		connect.WithHandlerOptions(opts...),
 	)
-	workerServiceKillProgramHandler := connect.NewUnaryHandler(
-		WorkerServiceKillProgramProcedure,
-		svc.KillProgram,
-		connect.WithSchema(workerServiceMethods.ByName("KillProgram")),
-		connect.WithHandlerOptions(opts...),
-	)
 	workerServiceCheckpointHandler := connect.NewUnaryHandler(
 		WorkerServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -768,8 +743,6 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceResetForwardedHandler.ServeHTTP(w, r)
 		case WorkerServiceResizeProcedure:
 			workerServiceResizeHandler.ServeHTTP(w, r)
-		case WorkerServiceKillProgramProcedure:
-			workerServiceKillProgramHandler.ServeHTTP(w, r)
 		case WorkerServiceCheckpointProcedure:
 			workerServiceCheckpointHandler.ServeHTTP(w, r)
 		case WorkerServiceExecProcedure:
@@ -825,10 +798,6 @@ func (UnimplementedWorkerServiceHandler) ResetForwarded(context.Context, *connec
 
 func (UnimplementedWorkerServiceHandler) Resize(context.Context, *connect.Request[v1.ResizeRequest]) (*connect.Response[v1.ResizeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Resize is not implemented"))
-}
-
-func (UnimplementedWorkerServiceHandler) KillProgram(context.Context, *connect.Request[v1.KillProgramRequest]) (*connect.Response[v1.KillProgramResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.KillProgram is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {

@@ -1,0 +1,90 @@
+package heads
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/wallclock"
+)
+
+// maxWishes bounds the wishes that a head remembers.
+const maxWishes = 16
+
+// A Wish records a rollback or a restart, so that a repetition of its call is answered even if the index is lost.
+type Wish struct {
+	// ID is its RollbackID, and Epoch the last before it.
+	ID    uint64 `json:"id,string"`
+	Epoch uint64 `json:"epoch"`
+	// Undone marks a restart whose program has never started.
+	Undone bool `json:"undone,omitempty"`
+}
+
+// Wish returns the one with an ID, if the head remembers it.
+func (h Head) Wish(id uint64) (Wish, bool) {
+	i := slices.IndexFunc(h.Wishes, func(w Wish) bool { return w.ID == id })
+	if i < 0 {
+		return Wish{}, false
+	}
+	return h.Wishes[i], true
+}
+
+// Rollback commits a kept generation again as the newest, and leaves the actor
+// suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
+// If seen has a RollbackID, a repetition does nothing while the head remembers that.
+func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
+	return t.grant(ctx, seen, func(h *Head) (Kept, *Trial, error) {
+		if h.Trial != nil { // The actor must not keep a command that may be unable to run.
+			h.endTrial()
+		}
+		target, err := h.restorable(generation)
+		return target, nil, err
+	})
+}
+
+// grant makes the generation that choose returns the newest, once for the RollbackID of seen.
+func (t *Table) grant(ctx context.Context, seen Head, choose func(*Head) (Kept, *Trial, error)) (Head, error) {
+	var pushed Kept
+	id := seen.RollbackID
+	return t.Update(ctx, seen.ID, func(h *Head, again bool) error {
+		// A worker of version 5 drops the wishes, and keeps RollbackID.
+		if _, granted := h.Wish(id); granted || again && h.Has(pushed) || id != 0 && h.RollbackID == id {
+			return ErrDone
+		}
+		if h.Owned() || !h.StandsAs(seen.Token) {
+			return ErrFenced
+		}
+		target, trial, err := choose(h)
+		if err != nil {
+			return err
+		}
+		h.lose(target)
+		h.hold(target.Generation, true, wallclock.Now())
+		if err := t.commitAgain(ctx, h, target); err != nil {
+			return err
+		}
+		h.RollbackID, h.Trial, pushed = id, trial, h.Latest()
+		if id != 0 {
+			h.Wishes = append(slices.Clone(h.Wishes[max(0, len(h.Wishes)+1-maxWishes):]), Wish{ID: id, Epoch: h.Epoch})
+		}
+		return nil
+	})
+}
+
+// commitAgain makes target the newest generation of h, which then waits for a worker or has exited.
+func (t *Table) commitAgain(ctx context.Context, h *Head, target Kept) error {
+	m, err := t.packs.Manifest(ctx, target.Manifest)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final})
+	h.State, h.Due, h.ExitCode, h.Needs, h.Footprint = Suspended, true, 0, m.Needs, m.Footprint
+	if target.Final {
+		h.State, h.Due = Exited, false
+	}
+	if target.Afresh {
+		h.Needs, h.Footprint.Memory = nil, 0
+	}
+	return nil
+}
