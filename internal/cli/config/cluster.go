@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/pki"
@@ -104,7 +105,7 @@ func OpenCluster(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	data, err := readText(filepath.Join(dir, authorityFile))
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +120,18 @@ func OpenCluster(dir string) (*Cluster, error) {
 	return &Cluster{Shared: shared, Keys: keys, authority: authority}, nil
 }
 
+// sharedWith returns those of a cluster's settings that a role has. It refuses any that is one node's own.
+func (f File) sharedWith(role pki.Role) (settings File, _ error) {
+	for i, key := range settingsOf(role) {
+		value := reflect.ValueOf(f).Field(i)
+		if !value.IsZero() && slices.Contains([]string{"dir", "listen", "advertise", "peer-listen", "peer-advertise"}, key) {
+			return File{}, fmt.Errorf("%s has %s, which nodes cannot share: put it in one node's bundle, or give it as --%[2]s", SharedFile, key)
+		}
+		reflect.ValueOf(&settings).Elem().Field(i).Set(value)
+	}
+	return settings, nil
+}
+
 // Issue returns the bundle of a node or user. Other nodes reach a node at the
 // first of its hosts; its certificate is valid for all of them.
 func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, error) {
@@ -130,9 +143,13 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		return File{}, fmt.Errorf("a %s needs a host: give the address by which other nodes reach it", role)
 	}
 	s := c.Shared
-	f := File{Identity: string(id.PEM())}
+	f, err := s.sharedWith(role)
+	if err != nil {
+		return File{}, err
+	}
+	f.Identity = string(id.PEM())
 	if role.IsNode() && role != pki.Gateway && role != pki.Egress {
-		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
+		f.S3AccessKey, f.S3SecretKey = s.S3AccessKey, s.S3SecretKey
 	}
 	if key := (pki.StoreKey{Access: f.S3AccessKey, Secret: f.S3SecretKey}); len(s.StorePeers) > 0 {
 		switch role {
@@ -146,26 +163,21 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.S3AccessKey, f.S3SecretKey = key.Access, key.Secret
 	}
 	if role == pki.Controller || role == pki.Worker {
-		f.S3Endpoints, f.S3Region, f.S3CA = s.S3Endpoints, s.S3Region, s.S3CA
+		f.S3CA = s.S3CA
 	}
 	switch role {
-	case pki.Admin, pki.Monitor, pki.Egress:
+	case pki.Admin, pki.Monitor:
 		f.Controllers = s.Controllers
 	case pki.Controller:
-		f.Advertise, f.Controllers, f.ClusterKeys = hostPort(hosts[0], ControllerPort), s.Controllers, keyTexts(c.Keys)
-		f.ControllerPeers, f.StorePeers = map[string]string{}, s.StorePeers
+		f.Advertise, f.ClusterKeys = hostPort(hosts[0], ControllerPort), keyTexts(c.Keys)
+		f.ControllerPeers = map[string]string{}
 		maps.Copy(f.ControllerPeers, s.ControllerPeers)
 		f.ControllerPeers[name] = hostPort(hosts[0], ControllerPeerPort)
-		f.EtcdEndpoints, f.EtcdCert, f.EtcdKey, f.EtcdCA = s.EtcdEndpoints, s.EtcdCert, s.EtcdKey, s.EtcdCA
 	case pki.Store:
-		f.PeerAdvertise, f.StorePeers = hostPort(hosts[0], StorePeerPort), s.StorePeers
+		f.PeerAdvertise = hostPort(hosts[0], StorePeerPort)
 	case pki.Worker:
-		f.Advertise, f.Controllers = hostPort(hosts[0], WorkerPort), s.Controllers
-		f.Allow, f.Deny, f.Resolvers, f.Egress, f.Hide, f.Sandboxes = s.Allow, s.Deny, s.Resolvers, s.Egress, s.Hide, s.Sandboxes
-		f.Memory, f.Bandwidth, f.StageMemory, f.Lease = s.Memory, s.Bandwidth, s.StageMemory, s.Lease
+		f.Advertise = hostPort(hosts[0], WorkerPort)
 	case pki.Gateway:
-		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey
-		f.Domain, f.DomainUnlisted = s.Domain, s.DomainUnlisted
 		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
 		if f.URL == "" {
 			f.URL = "http://" + hostPort(hosts[0], GatewayPort)

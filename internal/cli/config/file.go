@@ -133,6 +133,8 @@ func Parse(source string, r io.Reader) (File, error) {
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
 		return File{}, fmt.Errorf("%s is empty: make a bundle with 'stet issue'", source)
+	} else if err != nil && bytes.Contains(data, []byte("\n\t")) {
+		return File{}, fmt.Errorf("%s: %w: indent it with spaces, as YAML allows no tabs", source, err)
 	} else if err != nil {
 		return File{}, fmt.Errorf("%s: %w", source, err)
 	}

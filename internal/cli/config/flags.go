@@ -1,6 +1,7 @@
 package config
 
 import (
+	"iter"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,18 +12,24 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 )
 
+// settingsOf gives the index in [File] and the key of each of a role's settings.
+func settingsOf(role pki.Role) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for field := range reflect.TypeFor[File]().Fields() {
+			key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+			if slices.Contains(strings.Fields(field.Tag.Get("for")), string(role)) && !yield(field.Index[0], key) {
+				return
+			}
+		}
+	}
+}
+
 // Flags adds a role's flags to set. Once they are parsed, override puts those
 // that were given in place of a file's values.
 func Flags(set *pflag.FlagSet, role pki.Role) (override func(*File)) {
-	given, names := reflect.ValueOf(new(File)).Elem(), map[int]string{}
-	for i := range given.NumField() {
-		tag := given.Type().Field(i).Tag
-		if !slices.Contains(strings.Fields(tag.Get("for")), string(role)) {
-			continue
-		}
-		name, _, _ := strings.Cut(tag.Get("yaml"), ",")
-		names[i] = name
-		help := tag.Get("help")
+	given := reflect.ValueOf(new(File)).Elem()
+	for i, name := range settingsOf(role) {
+		help := given.Type().Field(i).Tag.Get("help")
 		switch value := given.Field(i).Addr().Interface().(type) {
 		case *string:
 			set.StringVar(value, name, "", help)
@@ -39,7 +46,7 @@ func Flags(set *pflag.FlagSet, role pki.Role) (override func(*File)) {
 		}
 	}
 	return func(f *File) {
-		for i, name := range names {
+		for i, name := range settingsOf(role) {
 			if set.Changed(name) {
 				reflect.ValueOf(f).Elem().Field(i).Set(given.Field(i))
 			}

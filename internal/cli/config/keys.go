@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,7 +39,7 @@ func keyTexts(keys []keyring.Key) (texts []string) {
 func LoadKeys(dir string) ([]keyring.Key, error) { return loadKeys(filepath.Join(dir, KeyFile)) }
 
 func loadKeys(path string) ([]keyring.Key, error) {
-	data, err := os.ReadFile(path)
+	data, err := readText(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"encoding/base64"
 	"errors"
-	"io"
 )
 
 // tokenPrefix tells a token from YAML, and lets scanners of secrets know one.
@@ -36,13 +35,4 @@ func unpack(text []byte) ([]byte, error) {
 		return nil, errToken
 	}
 	return text, nil
-}
-
-func readAll(r io.Reader) ([]byte, error) {
-	const limit = 1 << 20
-	data, err := io.ReadAll(io.LimitReader(r, limit+1))
-	if len(data) > limit {
-		return nil, errors.New("it is over 1 MiB: give a bundle from 'stet issue'")
-	}
-	return data, err
 }

@@ -74,7 +74,7 @@ func (c *cluster) writeBundle(n node) error {
 		}
 	case pki.Worker:
 		f.Allow, f.Deny, f.Resolvers = c.Allow, append([]string{subnet.String()}, c.Deny...), []string{hubAddr.String()}
-		f.Bandwidth, f.StageMemory, f.Lease, f.Hide = c.Bandwidth, c.StageMemory, c.Lease, []string{c.dir}
+		f.Bandwidth, f.StageMemory, f.Lease, f.Hide = c.Bandwidth, c.StageMemory, c.Lease, append(f.Hide, c.dir)
 		for _, egress := range c.egressNodes() {
 			f.Egress = append(f.Egress, egress.service().String())
 		}
