@@ -175,9 +175,9 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 		must(t, os.WriteFile(docker+"/config.json", []byte(`{"auths": {`+auths+`}}`), 0o600))
 	}
 	login("")
-	fails(t, c, "401", "run", "--name", "a", "--image", ref.String())
+	fails(t, c, "401", "run", "--name", "a", "--image", "http://"+ref.String())
 	login(fmt.Sprintf(`%q: {"auth": %q}`, host, base64.StdEncoding.EncodeToString([]byte("ann:secret"))))
-	c.Run("run", "--name", "a", "--image", ref.String())
+	c.Run("run", "--name", "a", "--image", "http://"+ref.String())
 	server.Close()
 	c.Run("suspend", "a")
 	c.Run("fault", "wipe", "worker-1")

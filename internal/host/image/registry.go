@@ -3,6 +3,7 @@ package image
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +20,7 @@ import (
 // PullAsUser reads an image's configuration from its registry, with the credentials
 // that Docker would use. The image reads its layers from there, until ctx ends.
 func PullAsUser(ctx context.Context, reference string) (*Image, error) {
-	return pull(ctx, reference, remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	return pull(ctx, reference, remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.DefaultTransport)
 }
 
 // Pull is like [PullAsUser], but has only the credentials given, which may be empty, and only transport.
@@ -28,7 +29,19 @@ func Pull(ctx context.Context, reference, username, password string, transport h
 	if username != "" || password != "" {
 		auth = &authn.Basic{Username: username, Password: password}
 	}
-	return pull(ctx, reference, remote.WithAuth(auth), remote.WithTransport(&boundedRegistry{next: transport}))
+	return pull(ctx, reference, remote.WithAuth(auth), &boundedRegistry{next: transport})
+}
+
+// A secureRegistry refuses plain HTTP, to which the library falls back, with the credentials, at private and local addresses.
+// It follows a redirection there that carries none.
+type secureRegistry struct{ next http.RoundTripper }
+
+func (s secureRegistry) RoundTrip(req *http.Request) (*http.Response, error) {
+	harmless := req.Response != nil && req.Method == http.MethodGet && req.Header.Get("Authorization") == ""
+	if req.URL.Scheme != "https" && !harmless {
+		return nil, errors.New("plain HTTP needs a reference that begins with http://")
+	}
+	return s.next.RoundTrip(req)
 }
 
 // A boundedRegistry holds the manifests of one pull to the limits of an archive's, before the library decodes them.
@@ -74,12 +87,15 @@ func parseReference(reference string) (name.Reference, error) {
 	return ref, nil
 }
 
-func pull(ctx context.Context, reference string, options ...remote.Option) (*Image, error) {
+func pull(ctx context.Context, reference string, auth remote.Option, transport http.RoundTripper) (*Image, error) {
 	ref, err := parseReference(reference)
 	if err != nil {
 		return nil, err
 	}
-	found, err := remote.Image(ref, append(options, remote.WithContext(ctx), remote.WithPlatform(platform))...)
+	if !strings.HasPrefix(reference, "http://") {
+		transport = secureRegistry{transport}
+	}
+	found, err := remote.Image(ref, auth, remote.WithTransport(transport), remote.WithContext(ctx), remote.WithPlatform(platform))
 	if err != nil {
 		return nil, err
 	}

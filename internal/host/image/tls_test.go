@@ -1,0 +1,25 @@
+package image
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+)
+
+func TestAPasswordGoesOutWithoutTLSOnlyIfTheReferenceSaysSo(t *testing.T) {
+	for _, scheme := range []string{"", "http://"} {
+		var told atomic.Bool
+		registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, _, ok := r.BasicAuth(); ok {
+				told.Store(true)
+			}
+			w.Header().Set("WWW-Authenticate", `Basic realm="r"`)
+			w.WriteHeader(http.StatusUnauthorized)
+		}))
+		_, err := Pull(t.Context(), scheme+registry.Listener.Addr().String()+"/app", "ci", "secret", registry.Client().Transport)
+		if registry.Close(); told.Load() != (scheme != "") {
+			t.Errorf("with the scheme %q the registry has the password: %v (%v)", scheme, told.Load(), err)
+		}
+	}
+}
