@@ -38,9 +38,9 @@ test: setup build
 test-long: setup build
 	$(TEST) $(LONG) -skip $(MAIN_JOB)
 
-# Each of these must fail.
+# Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build
-	$(ROOT) test/known/run.sh
+	$(ROOT) test/known/run.sh $(KNOWN)
 
 lint:
 	$(ROOT) scripts/setup.sh lint

@@ -147,7 +147,7 @@ Three runs of the suite with `-moves -pressure 0`, on four cores of a machine wh
 | 3, with the fix, and mostly alone | Each went through 20 moves and 10 deaths, and stayed confined. None of 1,611 checkpoints failed. Pauses at p99 were 90, 121 and 130 ms, so two miss the promised 100 |
 
 **Codex's failure is open.** By its source it reads a directory's `mnt_id`, and then wants that id in `mountinfo`. The kernel numbers mounts for the whole machine, so a restore between the two readings breaks it.
-I did not see where the cut fell; `test/known/mounts-get-other-ids.sh` shows the mechanism.
+I did not see where the cut fell; `test/known/sandboxes/mounts-get-other-ids.sh` shows the mechanism.
 
 ### An attempt to keep mounts' ids
 

@@ -9,7 +9,7 @@ GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/stet
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 
-shellcheck --external-sources --source-path test/fidelity/programs/testdata:test/known .ci/run deploy/debian/postinst deploy/image/entrypoint {scripts,test,examples,sdk/testdata}/**/*.sh
+shellcheck --external-sources --source-path test/fidelity/programs/testdata:SCRIPTDIR .ci/run deploy/debian/postinst deploy/image/entrypoint {scripts,test,examples,sdk/testdata}/**/*.sh
 for script in test/workloads/**/*.pl; do perl -c "$script"; done
 
 gcc -Wall -Wextra -Werror -fsyntax-only test/workloads/**/*.c

@@ -3,9 +3,11 @@
 package engine_test
 
 import (
+	"context"
+	"runtime"
 	"testing"
-	"time"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
@@ -17,8 +19,9 @@ func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
 	a.Cut()
 }
 
-// The shortest of three pauses counts, so that a busy host alone does not show it.
-func TestKnownACrowdIsPausedForLong(t *testing.T) {
+// A pause's work grows with the crowd, so some size passes 100 ms on any host. Allocations count that work without a clock.
+func TestKnownAPauseVisitsEachOfACrowd(t *testing.T) {
+	const ample = 20_000
 	for name, command := range map[string][]string{
 		"threads": {"crowd.c", "1", "2000", "fidget"},
 		"sockets": {"known.c", "sockets"},
@@ -26,8 +29,13 @@ func TestKnownACrowdIsPausedForLong(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := enginetest.New(t)
 			a.StartC("testdata/"+command[0], command[1:]...).Expect("ready\n")
-			if pause := min(a.Cut().Pause, a.Cut().Pause, a.Cut().Pause); pause > 100*time.Millisecond {
-				t.Errorf("it is paused for %v", pause)
+			a.Cut()
+			var before, after runtime.MemStats
+			cut, err := a.TryCut(engine.CutOptions{Before: func(context.Context) error { runtime.ReadMemStats(&before); return nil }}, false)
+			if runtime.ReadMemStats(&after); err != nil {
+				t.Skip(err)
+			} else if count := after.Mallocs - before.Mallocs; count > ample {
+				t.Errorf("a cut allocates %d times, and pauses it for %v", count, cut.Pause)
 			}
 		})
 	}

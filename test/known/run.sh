@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs the tests of the known issues, or only the scripts given, and prints each result.
 # It fails unless each shows its bug: one that passes has been fixed or has rotted, and one that cannot run shows nothing.
+# With --lenient it fails only if some do not build, or if more than one and more than a tenth are not shown.
 # Run it as root, after `make build`.
 set -u
 shopt -s nullglob
@@ -8,6 +9,8 @@ cd "$(dirname "$0")/../.." || exit
 export STET_BINARY=${STET_BINARY:-$PWD/bin/stet}
 export STET=$STET_BINARY
 readonly limit=300
+lenient=0
+[[ ${1:-} == --lenient ]] && lenient=1 && shift
 
 # shellcheck disable=SC2317 # xargs calls it.
 run_script() {
@@ -41,13 +44,11 @@ run_all() {
   local scripts=("$@")
   if (($# == 0)); then
     run_go_tests
-    for script in test/known/*.sh; do
-      [[ $script == */lib.sh || $script == */run.sh ]] || scripts+=("$script")
-    done
+    scripts=(test/known/*/*.sh)
   fi
   for script in "${scripts[@]}"; do printf '%s\0%s\0' "$script" $limit; done |
-    xargs -0 -r -n 2 -P $((($(nproc) + 7) / 8)) bash -c 'run_script "$@"' run
+    xargs -0 -r -n 2 -P $((($(nproc) + 3) / 4)) bash -c 'run_script "$@"' run
 }
 
-run_all "$@" | awk '{ print; fflush() } !/^[^:]*: shown, as expected/ { wrong++ }
-  END { if (wrong) print wrong " of " NR " known issues were not shown"; exit wrong > 0 }'
+run_all "$@" | awk -v lenient=$lenient '{ print; fflush() } !/^[^:]*: shown, as expected/ { wrong++ } /: it does not build$/ { unbuilt++ }
+  END { print wrong + 0 " of " NR " known issues were not shown"; exit !NR || unbuilt || (lenient ? wrong > 1 && wrong * 10 > NR : wrong > 0) }'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A program reads a directory's mount id before a cut, and looks for it in mountinfo after the restore, as Codex can.
-# shellcheck source=lib.sh
-. "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../lib.sh"
 
 up --port 0 --workers 1
 said=$(fork_says python3 -uc '

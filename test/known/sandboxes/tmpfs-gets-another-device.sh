@@ -1,7 +1,6 @@
 #!/bin/bash
 # A file in a sandbox's tmpfs has another device number in a fork whose parent keeps the old one taken.
-# shellcheck source=lib.sh
-. "$(dirname "$0")/lib.sh"
+source "$(dirname "$0")/../lib.sh"
 
 up --port 0 --workers 1
 said=$(fork_says bwrap --unshare-all --bind / / --tmpfs /tmp python3 -uc '
