@@ -68,7 +68,7 @@ It needs STET_DIR, and is safe to repeat.
 				return err
 			}
 			if len(damage.Survivors) == 0 {
-				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum: there is nothing to recover")
+				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum, and no object is known to be lost: there is nothing to recover")
 			}
 			a.Step("asking the controllers")
 			known, err := knownActors(ctx)
@@ -87,7 +87,7 @@ It needs STET_DIR, and is safe to repeat.
 				if damage.Copies {
 					state = "have mostly copied or lost disks, as after a backup was put back"
 				} else if damage.Stripes > 0 {
-					state = "are left with one copy, or have objects of which too many shards are lost"
+					state = "are left with one copy, or have objects whose bytes are lost"
 				}
 				a.Done()
 				fmt.Fprintf(a.stderr, "%d of the store's %d groups %s.\n\n%s\n\n", len(damage.Survivors), damage.Groups, state, mayBeLost)

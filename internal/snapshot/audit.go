@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -15,12 +16,20 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// This file keeps a writer from building on what a recovery of the store has lost.
+// This file keeps a writer from building on what the store has lost, in a recovery or without one.
+
+// lossNews changes whenever the store may have lost something more.
+type lossNews struct {
+	// recovery is a head's mark, and losses is [packstore.Store.Losses].
+	recovery, losses string
+}
+
+func (w *Writer) newsOf(h heads.Head) lossNews { return lossNews{h.Recovery, w.repo.Packs.Losses()} }
 
 // vetTime bounds what [Writer.Vet] adds to a pause if the store does not answer.
 const vetTime = time.Second
 
-// errRecovered is how a commit's edit says that the head has a mark which the writer has not dealt with.
+// errRecovered is how a commit's edit says that there is [lossNews] which the writer has not dealt with.
 var errRecovered = errors.New("the store has been recovered")
 
 // A LostError says that a generation would need pages which the store has lost. It is an [heads.ErrNotCommitted].
@@ -36,14 +45,14 @@ func (e *LostError) Error() string {
 		return "pages that waited for the store on the worker's disk cannot be read"
 	}
 	if len(e.Spaces) == 0 {
-		return "a recovery of the store has lost part of this upload"
+		return "the store has lost part of this upload"
 	}
-	return "a recovery of the store has lost saved pages of " + strings.Join(e.Spaces[:min(len(e.Spaces), 3)], ", ")
+	return "the store has lost saved pages of " + strings.Join(e.Spaces[:min(len(e.Spaces), 3)], ", ")
 }
 
 func (e *LostError) Unwrap() error { return heads.ErrNotCommitted }
 
-// Audit deals with a recovery of the store before a commit would. It returns [heads.ErrFenced] if the instance must end,
+// Audit deals with a loss in the store before a commit would. It returns [heads.ErrFenced] if the instance must end,
 // and otherwise whether the store still has the last generation that was committed.
 func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 	cur, err := w.repo.Heads.Read(ctx, w.id)
@@ -51,13 +60,13 @@ func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 		return false, err
 	}
 	w.mu.Lock()
-	known, base := w.head.Head, w.base
+	known, base, lacked := w.head.Head, w.base, len(w.lost) > 0
 	w.mu.Unlock()
 	if !w.owns(cur.Head) || cur.NextGeneration() != known.NextGeneration() {
 		_, err := w.fenced(ctx, cur)
 		return false, err
 	}
-	if cur.Recovery == "" {
+	if w.newsOf(cur.Head) == (lossNews{}) && !lacked {
 		return true, nil
 	}
 	lost, err := w.repo.Packs.Missing(ctx, base.manifest.Reads(known.Latest().Manifest))
@@ -70,20 +79,26 @@ func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
 	if current {
 		w.adoptLocked(cur)
 	}
+	if len(lost) == 0 && w.tip == nil { // A disk has come back.
+		w.lost = nil
+	}
 	w.noteLostLocked(lost)
 	return current && len(lost) == 0, nil
 }
 
-// Vet is for a caller who could not go on after a refused commit. If the store has been recovered, it does now what
+// Vet is for a caller who could not go on after a refused commit. If the store may have lost something, it does now what
 // [Writer.Commit] would, with again as in [CommitOptions]. It leaves an outage to the commit.
 func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context) error) error {
 	brief, cancel := context.WithTimeout(ctx, vetTime)
 	defer cancel()
+	var asking sync.WaitGroup
+	asking.Go(func() { w.repo.Packs.FreshLosses(brief) })
 	cur, _ := w.repo.Heads.Read(brief, w.id)
+	asking.Wait()
 	w.mu.Lock()
 	audited := w.audited
 	w.mu.Unlock()
-	if !w.owns(cur.Head) || cur.Recovery == audited {
+	if !w.owns(cur.Head) || w.newsOf(cur.Head) == audited {
 		return nil
 	}
 	lost, err := w.auditUpload(ctx, cur.Head, u, false, again)
@@ -145,7 +160,7 @@ func (w *Writer) auditUpload(ctx context.Context, h heads.Head, u *Upload, lande
 	case slices.ContainsFunc(keys, func(key string) bool { return lost[key] }):
 		return lost, &LostError{Spaces: slices.Sorted(maps.Keys(u.next.lacking(lost)))}
 	case image != nil:
-		return nil, fmt.Errorf("%w: a recovery of the store has lost the actor's image: %w", heads.ErrNotCommitted, image)
+		return nil, fmt.Errorf("%w: the store has lost the actor's image: %w", heads.ErrNotCommitted, image)
 	case again != nil:
 		if err := again(ctx); err != nil {
 			return nil, fmt.Errorf("%w: %w", heads.ErrNotCommitted, err)

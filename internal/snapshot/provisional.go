@@ -79,7 +79,7 @@ func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
 func (w *Writer) MayRunAhead() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && w.audited == w.head.Recovery && len(w.lost) == 0
+	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && w.audited == w.newsOf(w.head.Head) && len(w.lost) == 0
 }
 
 // OpenSpooled opens a pack of the spool, and returns its size.
@@ -179,7 +179,7 @@ func (w *Writer) spoolDraft(ctx context.Context, cut Cut, written func(string), 
 	}
 	changed += u.ChangedBytes
 	offer := &Offer{Packs: w.spool.Among(slices.Compact(slices.Sorted(slices.Values(u.next.manifest.Reads(u.ref))))), Provisional: heads.Provisional{
-		Kept: u.Kept(), Node: head.Owner.Node, Epoch: w.epoch, Base: head.Latest().Manifest, Recovery: audited,
+		Kept: u.Kept(), Node: head.Owner.Node, Epoch: w.epoch, Base: head.Latest().Manifest, Recovery: audited.recovery,
 		Needs: cut.Needs, Footprint: cut.Footprint, Ran: time.Since(w.zero), Changed: changed,
 	}}
 	cut.Changes, u.next.largest = nil, from.largest

@@ -244,6 +244,38 @@ func TestANewWriterDoesNotBuildOnWhatARecoveryHasLost(t *testing.T) {
 	}
 }
 
+// noteLost does what the store does for an object that it lists and cannot supply.
+func noteLost(t failer, store blob.Store, key string) {
+	for _, key := range []string{key, format.LostPrefix + key, format.LossesKey} {
+		_, err := store.Put(bg, key, []byte(format.NewID()), blob.Condition{})
+		must(t, err)
+	}
+}
+
+func TestNothingIsAcknowledgedOnAPackThatIsLostWithoutARecovery(t *testing.T) {
+	store, repo, a := newActor(t)
+	a.write("m", 0, 3000, 1)
+	h := a.save(t)
+	all := keys(t, store, format.DataPrefix("a"))
+	noteLost(t, store, all[slices.IndexFunc(all, func(key string) bool { return key != h.Latest().Manifest.Key })])
+	u, err := a.upload(bg)
+	must(t, err)
+	if err := a.Vet(bg, u, nil); !errors.Is(err, heads.ErrNotCommitted) {
+		t.Errorf("vetting gives %v", err)
+	}
+	a.saveAgain(t)
+	headHolds(t, repo, "a", a.now)
+}
+
+func TestAHostFileThatIsNotedAsLostDoesNotCountAsStored(t *testing.T) {
+	store, repo, _ := newActor(t)
+	hash := putHostFile(t, repo, []byte("content"))
+	noteLost(t, store, format.HostFilePrefix(hash)+"0")
+	repo.Packs.FreshLosses(bg)
+	putHostFile(t, repo, []byte("content"))
+	must(t, repo.Packs.GetHostFile(bg, hash, io.Discard))
+}
+
 func TestACommitAfterARecoveryStoresItsOtherNeedsAgain(t *testing.T) {
 	_, repo, a := newActor(t)
 	calls, failure := 0, error(nil)

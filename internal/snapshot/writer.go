@@ -54,8 +54,8 @@ type Writer struct {
 	tip, promoting *tip
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
 	troubled bool
-	// audited is the last recovery after which the base was looked for, and lost the packs of it that were gone.
-	audited string
+	// audited is the last news after which the base was looked for, and lost the packs of it that were gone.
+	audited lossNews
 	lost    map[string]bool
 	// forked has the keys that pins reached when that was last looked at. Nobody modifies it.
 	forked map[string]bool
@@ -137,7 +137,7 @@ type CommitOptions struct {
 	Accepts bool
 	// ExitCode, if not nil, ends the actor.
 	ExitCode *int
-	// Again, if not nil, is called before the swap if the store has been recovered. It stores anew what else the generation needs.
+	// Again, if not nil, is called before the swap if the store may have lost something. It stores anew what else the generation needs.
 	Again func(context.Context) error
 }
 
@@ -161,7 +161,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		// Only this node can change the lease without raising the epoch, so the epoch decides.
 		case !landed && (!w.owns(*h) || h.NextGeneration() != mine.Generation):
 			return heads.ErrFenced
-		case h.Recovery != audited:
+		case w.newsOf(*h) != audited:
 			return errRecovered
 		case landed:
 			return heads.ErrDone
@@ -190,8 +190,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 	for errors.Is(err, errRecovered) {
 		with.Drop = nil
 		w.markUntidy()
+		news := w.newsOf(cur.Head)
 		if lost, err = w.auditUpload(ctx, cur.Head, u, cur.Has(mine), opts.Again); err == nil {
-			audited = cur.Recovery
+			audited = news
 			cur, err = w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
 		} else if opts.Handover != nil && errors.Is(err, heads.ErrNotCommitted) {
 			cur, err = w.void(ctx, cur, mine, err)

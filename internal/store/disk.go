@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/member"
 )
@@ -23,7 +24,7 @@ const (
 	incomingDir = "incoming"
 )
 
-func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
+func openDB(cfg Config, disk vfs.FS, room *budget.Budget, fail func(error)) (*pebble.DB, error) {
 	dir := path.Join(cfg.Dir, metaDir)
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -35,21 +36,26 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 		return nil, err
 	}
 	opts := &pebble.Options{
-		FS:                 disk,
+		FS:                 room.FS(disk),
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// A busy node's log entries die in a memtable of this size, and its heads are found there. Memtables begin small, and count against the cache.
 		CacheSize:                   512 << 20,
 		MemTableSize:                64 << 20,
-		MemTableStopWritesThreshold: 3,
+		MemTableStopWritesThreshold: budget.Memtables,
 		L0CompactionThreshold:       8,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  room.Compactions,
 		L0StopWritesThreshold:       48,
-		Logger:                      groups.Logger{Log: cfg.Log},
+		// Each compaction of the newest tables rewrites this level, which must fit in a full disk's reserve.
+		LBaseMaxBytes: 16 << 20,
+		Logger:        groups.Logger{Log: cfg.Log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("%w: %s is damaged", member.ErrOutdated, info.Path))
 			},
 		},
+	}
+	for level := range opts.TargetFileSizes { // No compaction is smaller than the tables that it rewrites.
+		opts.TargetFileSizes[level] = 4 << 20
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, opts)

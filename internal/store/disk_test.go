@@ -8,8 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
 )
@@ -21,7 +23,7 @@ func TestFlippedBitLeavesNoHoleInMetadata(t *testing.T) {
 	cfg := Config{Dir: "/node", Log: slog.New(slog.DiscardHandler)}
 	// use checks the database, and then makes more writes.
 	use := func(disk vfs.FS, writes int) (err error) {
-		db, err := openDB(cfg, disk, func(error) {})
+		db, err := openMeta(cfg, disk)
 		if err != nil {
 			return err
 		}
@@ -71,7 +73,7 @@ func TestMetadataThatLacksATableIsNotTrusted(t *testing.T) {
 		"empty":   func(disk *vfs.MemFS, path string) error { return must(disk.Create(path, "")).Close() },
 	} {
 		disk := vfs.NewMem()
-		db := must(openDB(cfg, disk, func(error) {}))
+		db := must(openMeta(cfg, disk))
 		err := errors.Join(db.Set([]byte("x"), nil, nil), db.Flush(), db.Close())
 		for _, file := range must(disk.List("/node/meta")) {
 			if strings.HasSuffix(file, ".sst") {
@@ -81,7 +83,7 @@ func TestMetadataThatLacksATableIsNotTrusted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openDB(cfg, disk, func(error) {}); !untrusted(err) {
+		if _, err := openMeta(cfg, disk); !untrusted(err) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -92,7 +94,7 @@ func TestMetadataThatLacksAMarkerIsNotTrusted(t *testing.T) {
 	cfg := Config{Dir: "/node", Log: slog.New(slog.DiscardHandler)}
 	for _, flushed := range []bool{false, true} {
 		disk := vfs.NewMem()
-		db := must(openDB(cfg, disk, func(error) {}))
+		db := must(openMeta(cfg, disk))
 		err := db.Set([]byte("x"), nil, nil)
 		if flushed {
 			err = errors.Join(err, db.Flush())
@@ -106,8 +108,13 @@ func TestMetadataThatLacksAMarkerIsNotTrusted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openDB(cfg, disk, func(error) {}); !untrusted(err) {
+		if _, err := openMeta(cfg, disk); !untrusted(err) {
 			t.Errorf("flushed %v: %v", flushed, err)
 		}
 	}
+}
+
+// openMeta opens the database of a node that does not run.
+func openMeta(cfg Config, disk vfs.FS) (*pebble.DB, error) {
+	return openDB(cfg, disk, budget.New(disk, cfg.Dir), func(error) {})
 }

@@ -64,7 +64,7 @@ func TestASnapshotOfAWholeMachineLosesNothing(t *testing.T) {
 
 // forgetSightings has a node that is down know nothing of how far its peers had got, as of the second before a power cut.
 func (c *cluster) forgetSightings(i int) {
-	db := must(openDB(c.nodes[i].cfg, c.nodes[i].disk, func(error) {}))
+	db := must(openMeta(c.nodes[i].cfg, c.nodes[i].disk))
 	if err := errors.Join(db.Delete(trust.WitnessKey, pebble.Sync), db.Close()); err != nil {
 		c.t.Fatal(err)
 	}
@@ -138,7 +138,7 @@ func TestAnAnchorIsExactWithoutASync(t *testing.T) {
 		c.put(0, "key", []byte("new"))
 		c.crash(rng, 0, 1)
 		c.nodes[0].cfg.Log = slog.New(slog.DiscardHandler)
-		db := must(openDB(c.nodes[0].cfg, backup, func(error) {}))
+		db := must(openMeta(c.nodes[0].cfg, backup))
 		me, stamp := must(member.BeginRun(db, "store-0")), must(groups.LoadStamp(db))
 		must(0, db.Close())
 		if d := trust.NewAnchor(c.nodes[0].host, me.ID, nil).Doubt(stamp.Load(), true); !d.Copy {

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/idle"
@@ -33,9 +34,10 @@ import (
 
 // A node is one run of a store node under one ID. It starts its parts, connects them and stops them.
 type node struct {
-	cfg   Config
-	env   environment
-	local *member.Local
+	cfg    Config
+	env    environment
+	local  *member.Local
+	budget *budget.Budget
 
 	view      *member.View
 	registrar *member.Registrar
@@ -53,12 +55,12 @@ type node struct {
 }
 
 func newNode(local *member.Local, cfg Config, env environment) *node {
-	n := &node{cfg: cfg, env: env, local: local}
+	n := &node{cfg: cfg, env: env, local: local, budget: budget.New(env.fs, cfg.Dir)}
 	n.view = member.NewView(local, member.Config{
 		Addr: cfg.PeerAdvertise, Zone: cfg.Zone, Peers: cfg.Peers, Groups: cfg.Groups,
 		Grow: n.grow, Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
 	})
-	n.data = data.New(local, n.view, env.pace)
+	n.data = data.New(local, n.view, env.pace, cfg.Bucket)
 	n.registrar = member.NewRegistrar(n.view, n.data, env.awayAfter)
 	n.rebuild = rebuild.New(local, n.view, n.registrar, n.data)
 	return n
@@ -72,7 +74,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	n.local.Ctx, n.local.Fail = context.WithCancelCause(ctx)
 	defer n.local.Fail(nil)
 	metaFS := patientFS{env.fs, ctx, env.watch, cfg.Log}
-	if n.local.DB, err = openDB(cfg, metaFS, n.local.Fail); err != nil {
+	if n.local.DB, err = openDB(cfg, metaFS, n.budget, n.local.Fail); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.local.Ctx)))
 	}
 	defer func() { err = errors.Join(err, n.local.DB.Close()) }()
@@ -141,14 +143,14 @@ func (n *node) assemble(metaFS patientFS) error {
 	n.shards = shards.New(shards.Config{Local: local, View: n.view, Registrar: n.registrar, Catalog: n.data, BlobDir: n.blobs, Pace: n.env.pace})
 	local.Host, err = groups.Open(local.Ctx, groups.Config{
 		DB: local.DB, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: local.Self.ID, Groups: count, Stamp: stamp,
-		Transport: local.Mesh, Observer: n.shards.Observing(local.Ledger), Lag: local.Lag, Fail: local.Fail, Log: local.Log,
+		Budget: n.budget, Transport: local.Mesh, Observer: n.shards.Observing(local.Ledger), Lag: local.Lag, Fail: local.Fail, Log: local.Log,
 	})
 	if err != nil {
 		return err
 	}
 	n.keeper = replicator.New(local.Ctx, replicator.Config{
 		Node: local.Self.ID, BlobDir: n.blobs, Ledger: local.Ledger, Host: local.Host, Mesh: local.Mesh, Store: n.view, Commit: n.data.Commit,
-		Pace: n.env.pace, UploadMemory: n.env.uploadMemory, Log: local.Log,
+		Lost: n.data.ReportLostCopies, Pace: n.env.pace, UploadMemory: n.env.uploadMemory, Log: local.Log,
 	})
 	n.data.Attach(n.blobs, n.keeper, n.shards)
 	return nil

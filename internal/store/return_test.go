@@ -92,7 +92,7 @@ func TestMetadataThatWasSetAsideOutlivesLaterOnes(t *testing.T) {
 	t.Parallel()
 	cfg, disk := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, vfs.Default
 	for life := range 3 {
-		db := must(openDB(cfg, disk, func(error) {}))
+		db := must(openMeta(cfg, disk))
 		mark := must(disk.Create(fmt.Sprint(cfg.Dir, "/meta/life", life), ""))
 		if err := errors.Join(mark.Close(), db.Close(), setAside(disk, cfg.Dir)); err != nil {
 			t.Fatal(err)

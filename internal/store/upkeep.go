@@ -26,6 +26,8 @@ func (n *node) upkeep() {
 	wg.Go(n.disk.KeepContacts)
 	wg.Go(n.disk.KeepWitness)
 	wg.Go(n.disk.OutgrowDoubt)
+	wg.Go(n.data.ReviewLosses)
+	wg.Go(func() { n.budget.Reclaim(n.local.Ctx, n.local.DB, n.local.Log) })
 	every(100*time.Millisecond, n.view.Bench)
 	every(time.Second, n.view.StuckReporter())
 	every(often, n.view.Steer)

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,9 +10,12 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 // The store stops between the last upload and its swap, and is recovered without that upload.
@@ -41,7 +45,7 @@ func TestAnActorOutlivesTheLossOfItsLastCommit(t *testing.T) {
 				}
 				return apply()
 			})
-			if err := leave(c); err == nil || !strings.Contains(err.Error(), "recovery of the store has lost") {
+			if err := leave(c); err == nil || !strings.Contains(err.Error(), "the store has lost") {
 				t.Errorf("the call gives %v", err)
 			}
 			c.expect(urls, "w1")
@@ -66,6 +70,41 @@ func TestASuspendedActorIsNotSaidToBeSavedInWhatARecoveryHasLost(t *testing.T) {
 	refused(t, errOf(c.Save(c.ctx, "a", "")), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeFailedPrecondition, "has lost part of a")
 	refused(t, errOf(c.Suspend(c.ctx, "a")), connect.CodeFailedPrecondition, "has lost part of a")
+}
+
+func TestNoCallTakesALostGenerationForSaved(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(c *cluster, id, key string) error{
+		"in a recovery": func(c *cluster, id, key string) error {
+			repo := snapshot.NewRepo(c.store)
+			return errors.Join(c.store.Delete(c.ctx, key), errOf(repo.Heads.Mark(c.ctx, id, "recovery")), repo.Recovery.Announce(c.ctx, "recovery"))
+		},
+		"without one": func(c *cluster, _, key string) error {
+			return errors.Join(errOf(c.store.Put(c.ctx, format.LostPrefix+key, nil, blob.Condition{})),
+				errOf(c.store.Put(c.ctx, format.LossesKey, []byte(key), blob.Condition{})))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1)
+			c.run("a", "")
+			c.run("whole", "")
+			api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+			labelled := func() error {
+				return errOf(api.Checkpoint(c.ctx, connect.NewRequest(&v1.CheckpointRequest{Name: "a", Label: "l", RequestId: "r1"})))
+			}
+			check(t, labelled())
+			a := must(c.Suspend(c.ctx, "a"))(t)
+			for _, o := range collect(t, c.store.List(c.ctx, "data/"+a.Id)) {
+				check(t, lose(c, a.Id, o.Key))
+			}
+			refused(t, labelled(), connect.CodeFailedPrecondition, "has lost part of a")
+			refused(t, errOf(c.Save(c.ctx, "a", "")), connect.CodeFailedPrecondition, "has lost part of a")
+			if unsaved := must(c.Halt(c.ctx))(t); len(unsaved) != 1 || !strings.Contains(unsaved["a"], "has lost part of a") {
+				t.Errorf("a halt names %v", unsaved)
+			}
+		})
+	}
 }
 
 func TestDamageIsRefusedWithACode(t *testing.T) {

@@ -37,7 +37,9 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 	if req.Msg.Label == "" {
 		req.Msg.RequestId = "" // One more cut does no harm, and recording the call would slow it.
 	}
-	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.CheckpointResponse, error) {
+	repeated := true
+	answer, err := once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.CheckpointResponse, error) {
+		repeated = try.Earlier != nil
 		id, err := subject(ctx, svc.term, try, req.Msg.Name)
 		if err != nil {
 			return nil, err
@@ -76,6 +78,10 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		}
 		return res, err
 	})
+	if err == nil && repeated {
+		err = svc.describer.checkAcknowledged(ctx, req.Msg.Name, answer.Msg.Generation, answer.Msg.Epoch)
+	}
+	return answer, err
 }
 
 // labelled returns a generation that has the label and whose cut began after a call's first attempt, or nil.

@@ -259,18 +259,3 @@ func (svc describeService) checkNameless(ctx context.Context) (*connect.Response
 	slices.Sort(res.Problems)
 	return connect.NewResponse(res), nil
 }
-
-// checkSurvived fails if a recovery of the store has lost part of what an actor rests in. No commit is there to find that out.
-func (svc describeService) checkSurvived(ctx context.Context, h heads.Head) error {
-	if h.Recovery == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	report, err := fsck.New(svc.repo.Packs, svc.hostFiles).SurveyNewest(ctx, h.ID)
-	if err != nil || !report.Stuck {
-		return err
-	}
-	return rpc.Errorf(connect.CodeFailedPrecondition,
-		"a recovery of the store has lost part of %s: roll it back to a generation that stet fsck does not name (%s)", h.Spec.Name, report.Problems[0])
-}

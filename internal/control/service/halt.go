@@ -3,6 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -19,7 +21,8 @@ import (
 
 // A haltService stops and starts all actors at once.
 type haltService struct {
-	term *leader.Term
+	term      *leader.Term
+	describer describeService
 }
 
 // Halt implements the API.
@@ -33,12 +36,25 @@ func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltReq
 }
 
 // confirmUnsaved makes problems agree with the heads: an actor may have an error and yet be saved, or have lost its worker without one.
+// If the store has lost anything, it also names each actor that rests in a damaged generation, whenever that was suspended.
 func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problems map[string]string) error {
+	inDoubt := svc.describer.storeInDoubt(ctx)
+	if inDoubt {
+		svc.term.Read(func(s leader.State) { ids = s.Page("", math.MaxInt32) })
+	}
 	var mu sync.Mutex
 	return svc.term.Heads.Each(ctx, ids, func(h heads.Head) error {
+		var damage *connect.Error
+		if inDoubt && h.State == heads.Suspended {
+			if err := svc.describer.checkSurvived(ctx, h); err != nil && !errors.As(err, &damage) {
+				return err
+			}
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		switch name := h.Spec.Name; {
+		case damage != nil:
+			problems[name] = damage.Message()
 		case h.Abandoned:
 			problems[name] = cmp.Or(problems[name], "it has lost its worker")
 		case h.Owner == heads.Owner{}:

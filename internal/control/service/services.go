@@ -119,7 +119,7 @@ func Start(t *leader.Term, config Config) *Services {
 
 	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
-		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t},
+		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t, describer},
 		createService: creator, keyService: keys, feedService: feedService{t, config.Store},
 		exportService: exportService{config, creator, keys, newShares("exports and imports", maxTransfers), &keylock.Map{}},
 		updateService: updateService{t, repo, describer, losses, checkpoints},

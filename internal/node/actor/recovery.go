@@ -21,7 +21,7 @@ import (
 )
 
 // This file deals with a recovery of the store, which may have fenced an instance or lost what it had saved.
-// Every commit finds that out by itself. The watch is for instances that would not commit soon.
+// Every commit finds that out by itself. The watch is for instances that would not commit soon, and for losses without a recovery.
 
 const recoveryPoll = 3 * time.Second
 
@@ -57,7 +57,7 @@ func (h *Host) watchRecoveries() {
 	for timers.Sleep(h.ctx, recoveryPoll) == nil {
 		ctx, cancel := context.WithTimeout(h.ctx, 2*recoveryPoll)
 		if name, err := h.repo.Recovery.Last(ctx); err == nil {
-			h.recoveries.note(name)
+			h.recoveries.note(name + h.repo.Packs.FreshLosses(ctx))
 		}
 		cancel()
 	}
@@ -65,9 +65,9 @@ func (h *Host) watchRecoveries() {
 
 // outliveRecoveries ends the instance if one has fenced it, and has it saved if one has damaged its last generation.
 func (in *saver) outliveRecoveries() {
-	for in.ctx.Err() == nil {
+	for first := true; in.ctx.Err() == nil; first = false {
 		name, news := in.host.recoveries.latest()
-		if name != "" {
+		if name != "" || !first {
 			_ = retry.Do(in.ctx, time.Second, time.Minute, in.outliveRecovery) // It fails only as the instance ends.
 		}
 		select {
@@ -96,7 +96,7 @@ func (in *saver) outliveRecovery() (err error) {
 	if errors.Is(err, heads.ErrFenced) {
 		in.cancel(err)
 	}
-	if err == nil && whole && writer.Head().Recovery != "" {
+	if err == nil && whole && in.host.repo.Heads.InDoubt(in.ctx, writer.Head()) {
 		var report fsck.Report
 		report, err = fsck.New(in.host.repo.Packs, engine.HostFilesOf).Survey(in.ctx, in.ID())
 		whole = !report.Stuck
@@ -116,7 +116,7 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 	switch {
 	case err != nil:
 		return nil, err
-	case in.recalled == 0 || writer.Head().Recovery == "": // The given head may be from before the recovery.
+	case in.recalled == 0 || !repo.Heads.InDoubt(ctx, writer.Head()): // The given head may be from before the recovery.
 		err = loss
 	case in.volume.Fetching():
 		err = fmt.Errorf("%w, and not all of its files have been fetched", loss)

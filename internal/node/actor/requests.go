@@ -96,6 +96,7 @@ func (in *saver) ask(label string) *waiter {
 // Checkpoint takes a cut that begins after the call, and returns its generation once
 // that is committed. A label, if not empty, keeps the generation.
 func (in *saver) Checkpoint(ctx context.Context, label string) (uint64, error) {
+	in.host.repo.Packs.FreshLosses(ctx) // The commit then builds on nothing that the store knows to be lost.
 	w := in.ask(label)
 	defer in.requests.withdraw(w)
 	select {

@@ -83,3 +83,10 @@ func BuilderOf(key string) string {
 	_, worker, _ := strings.Cut(build, "@")
 	return worker
 }
+
+// Stet's own store writes a note under LostPrefix and an object's key while it lists that object and no node has some block of it.
+// LossesKey exists while there are such notes, and gets a new content after each change of them.
+const (
+	LostPrefix = "lost/"
+	LossesKey  = "losses"
+)

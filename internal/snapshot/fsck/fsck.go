@@ -81,18 +81,20 @@ func (k *Checker) Survey(ctx context.Context, id string) (Report, error) {
 	return k.newCheck(false).actor(ctx, id)
 }
 
-// SurveyNewest is a [Checker.Survey] of only what the actor would start from.
-func (k *Checker) SurveyNewest(ctx context.Context, id string) (Report, error) {
+// SurveyOne is a [Checker.Survey] of only what a start from one generation needs.
+func (k *Checker) SurveyOne(ctx context.Context, id string, generation uint64) (Report, error) {
 	c := k.newCheck(false)
-	c.newest = true
+	c.only = generation
 	return c.actor(ctx, id)
 }
 
 // A check is one check of one actor.
 type check struct {
 	parts *Checker
-	// deep has it read all bytes, and newest pass over the older generations.
-	deep, newest bool
+	// deep has it read all bytes.
+	deep bool
+	// only, unless zero, is the one generation to check.
+	only uint64
 
 	packs *packstore.Checker
 	pins  *heads.PinChecker
@@ -135,7 +137,7 @@ func (c *check) actor(ctx context.Context, id string) (Report, error) {
 	}
 	usable := len(report.Problems) == 0
 	for _, k := range h.Kept {
-		if c.newest && k != h.Latest() {
+		if c.only != 0 && k.Generation != c.only {
 			continue
 		}
 		size, problem := c.generation(ctx, h, k)

@@ -37,13 +37,18 @@ func (t *Table) settleFork(ctx context.Context, child, pinned Head) (Head, error
 	return Head{}, cmp.Or(t.Remove(ctx, child.ID), fmt.Errorf("a recovery of the store has undone this fork: %w", ErrNotFound))
 }
 
-// checkSurvival returns [blob.ErrNotFound] if a recovery of the store has lost a pack of one of h's generations.
+// InDoubt reports whether the store may have lost something that a head names: it has been recovered, or it tells of lost objects.
+func (t *Table) InDoubt(ctx context.Context, h Head) bool {
+	return h.Recovery != "" || t.packs.FreshLosses(ctx) != ""
+}
+
+// checkSurvival returns [blob.ErrNotFound] if the store has lost a pack of one of h's generations.
 func (t *Table) checkSurvival(ctx context.Context, h Head, k Kept) error {
-	if h.Recovery == "" {
+	if !t.InDoubt(ctx, h) {
 		return nil
 	}
 	if _, _, err := t.packs.WithRing(h.Ring).NewChecker(false).Check(ctx, k.Manifest); err != nil {
-		return fmt.Errorf("look for that generation after a recovery of the store: %w", err)
+		return fmt.Errorf("look for that generation in a store that has lost data: %w", err)
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ func (t *Table) Finish(ctx context.Context, id string, epoch uint64, from Owner,
 		if err != nil {
 			return err
 		}
-		if h.Recovery != "" { // It may have come after the upload.
+		if t.InDoubt(ctx, *h) { // The loss may have come after the upload.
 			if lost, err := t.packs.Missing(ctx, m.Reads(cut.Manifest)); err != nil || len(lost) > 0 {
 				return cmp.Or(err, ErrNotFound)
 			}

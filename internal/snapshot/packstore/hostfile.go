@@ -105,7 +105,11 @@ func (ps *Store) putProven(ctx context.Context, prefix string, content io.Reader
 
 // FindHostFile returns [blob.ErrNotFound] unless a host file counts as stored. It reads none of its parts.
 func (ps *Store) FindHostFile(ctx context.Context, hash string) error {
-	_, err := ps.partCount(ctx, format.HostFilePrefix(hash))
+	prefix := format.HostFilePrefix(hash)
+	if lost, err := ps.lostUnder(ctx, prefix); err != nil || len(lost) > 0 {
+		return cmp.Or(err, blob.ErrNotFound)
+	}
+	_, err := ps.partCount(ctx, prefix)
 	return err
 }
 

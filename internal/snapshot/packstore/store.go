@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,11 +30,12 @@ type Store struct {
 	spooled func(key string)
 	keys    keyring.Source
 	ring    *keyring.Ring
+	notice  *notice
 }
 
 // New returns the pack store in s.
 func New(s blob.Store) *Store {
-	return &Store{store: s, keys: &keyring.Cluster{}, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Store{store: s, notice: &notice{}, keys: &keyring.Cluster{}, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
 }
 
 // WithLinks returns a store whose packs wait for their turn on these links.
@@ -59,15 +61,25 @@ func (ps *Store) Bucket() blob.Store { return ps.store }
 // Uploads returns the link on which packs wait to be sent.
 func (ps *Store) Uploads() blob.Link { return ps.uploads }
 
-// Missing returns those of the keys that the store lacks.
+// Missing returns those of the keys that the store lacks, or has noted as lost.
 func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, error) {
+	if len(keys) == 0 {
+		return map[string]bool{}, nil
+	}
+	if err := blob.Retry(ctx, 0, ps.readNotice); err != nil {
+		return nil, err
+	}
 	missing, folders := map[string]bool{}, map[string]bool{}
 	for _, key := range keys {
 		missing[key], folders[path.Dir(key)+"/"] = true, true
 	}
 	for folder := range folders {
+		lost, err := ps.lostUnder(ctx, folder) // First, as a note outlasts its object.
+		if err != nil {
+			return nil, err
+		}
 		var present []string
-		err := blob.Retry(ctx, PartBytes, func(ctx context.Context) (err error) {
+		err = blob.Retry(ctx, PartBytes, func(ctx context.Context) (err error) {
 			present, err = ps.KeysUnder(ctx, folder)
 			return err
 		})
@@ -75,7 +87,9 @@ func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, e
 			return nil, err
 		}
 		for _, key := range present {
-			delete(missing, key)
+			if _, noted := slices.BinarySearch(lost, key); !noted {
+				delete(missing, key)
+			}
 		}
 	}
 	return missing, nil

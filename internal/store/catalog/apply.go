@@ -161,6 +161,8 @@ type Effects struct {
 // A Txn applies a run of commands to a batch.
 type Txn struct {
 	Effects
+	// Freed counts the inline bytes of the objects that were deleted or replaced.
+	Freed int
 
 	batch    *pebble.Batch
 	space    Space
@@ -267,7 +269,7 @@ func (t *Txn) put(c *Command, replicas []uint64) Code {
 			return ErrVoid
 		}
 	}
-	t.drop(old.Extents)
+	t.release(old)
 	for i, e := range c.Object.Extents {
 		if e.Layout == Coded {
 			t.addStripe(c.Stripe, c.Unstored)
@@ -340,7 +342,7 @@ func (t *Txn) swap(c *Command, replicas []uint64) Code {
 		t.drop(c.Object.Extents)
 		return code
 	}
-	t.drop(old.Extents)
+	t.release(old)
 	t.set(t.space.object(c.Swap.Key), c.Swap.Object)
 	return 0
 }
@@ -376,7 +378,7 @@ func (t *Txn) complete(c *Command) Code {
 		t.remove(PartKey(c.Upload, p.Number), Object{})
 	}
 	t.closeUpload(c.Upload, unused)
-	t.drop(old.Extents)
+	t.release(old)
 	t.set(t.space.object(c.Key), whole)
 	return 0
 }
@@ -413,8 +415,14 @@ func (t *Txn) check(c *Command) (Object, Code) {
 }
 
 func (t *Txn) remove(key string, o Object) {
-	t.drop(o.Extents)
+	t.release(o)
 	t.note(t.batch.Delete(t.space.object(key), nil))
+}
+
+// release gives up the bytes of an object that is deleted or replaced.
+func (t *Txn) release(o Object) {
+	t.Freed += len(o.Inline)
+	t.drop(o.Extents)
 }
 
 func (t *Txn) drop(extents []Extent) {

@@ -31,6 +31,8 @@ const (
 	ErrSpokenFor
 	// ErrMoved also says that nothing was written.
 	ErrMoved
+	// ErrBadCopy is one node's answer to another that reads a blob.
+	ErrBadCopy
 )
 
 var reasons = map[Code]string{
@@ -46,6 +48,7 @@ var reasons = map[Code]string{
 	ErrFull:         "store disks are full",
 	ErrClosed:       "closed until 'stet node recover' has finished",
 	ErrMoved:        "the key has passed to another group",
+	ErrBadCopy:      "the node has no good copy of that block",
 	ErrSpokenFor:    "the upload would not leave as much room as it asks to",
 }
 

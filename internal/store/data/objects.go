@@ -1,6 +1,7 @@
 package data
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ type Service struct {
 	local *member.Local
 	view  *member.View
 	pace  replicator.Pace
+	// bucket is the cluster's own.
+	bucket  string
+	reports reports
 
 	// Attach sets these.
 	blobs   *blobdir.Dir
@@ -45,8 +49,8 @@ type Service struct {
 }
 
 // New returns the service of a node that has yet to open its blobs.
-func New(local *member.Local, view *member.View, pace replicator.Pace) *Service {
-	return &Service{local: local, view: view, pace: pace}
+func New(local *member.Local, view *member.View, pace replicator.Pace, bucket string) *Service {
+	return &Service{local: local, view: view, pace: pace, bucket: bucket}
 }
 
 // Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
@@ -195,7 +199,7 @@ func (svc *Service) Stage(ctx context.Context, put *catalog.Command, body io.Rea
 	o := &put.Object
 	o.Size = size
 	if (size <= MaxInline || size <= maxSwap && put.Condition.ETag != "") && put.Upload == "" {
-		if err := svc.checkRoom(group); err != nil && put.Condition == (catalog.Condition{}) {
+		if err := svc.checkRoom(ctx, group, put); err != nil {
 			return err
 		}
 		o.Inline = make([]byte, size)
@@ -256,23 +260,24 @@ func (svc *Service) ServeLacking(ctx context.Context, group int) (map[string]str
 	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
 	defer cancel()
 	lacking := map[string]string{}
-	return lacking, svc.local.Host.Read(ctx, group, func(v catalog.View) error {
+	err := svc.local.Host.Read(ctx, group, func(v catalog.View) error {
 		return v.Objects(func(key string, o catalog.Object) {
 			for _, e := range o.Extents {
-				if e.Layout != catalog.Coded && svc.keeper.Lacks(group, e) {
+				if e.Layout != catalog.Coded && svc.keeper.Lacks(ctx, group, e) {
 					lacking[e.Blob.String()] = key
 				}
 			}
 		})
 	})
+	return lacking, cmp.Or(err, ctx.Err())
 }
 
 // ServeHeld returns the blobs of a group that this node has a good copy of, with those that it keeps for a child.
-func (svc *Service) ServeHeld(_ context.Context, group int) (held []string, err error) {
+func (svc *Service) ServeHeld(ctx context.Context, group int) (held []string, err error) {
 	err = svc.local.Host.View(group, func(v catalog.View) error {
 		extents, err := v.Extents()
 		for _, e := range extents {
-			if !svc.keeper.Lacks(group, e) {
+			if !svc.keeper.Lacks(ctx, group, e) {
 				held = append(held, e.Blob.String())
 			}
 		}

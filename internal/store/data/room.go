@@ -1,6 +1,8 @@
 package data
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -86,10 +88,29 @@ func (svc *Service) Compact() {
 	}
 }
 
+// smallGrowth is by how much a conditional put may always grow the metadata. A lease or a guard is no larger.
+const smallGrowth = 512
+
 // checkRoom refuses data that would lie in a group's metadata, and so in the reserve of its full disks.
-func (svc *Service) checkRoom(group int) error {
-	full := func(node roster.NodeID) bool { return svc.view.FillOf(node).Full }
-	if len(slices.DeleteFunc(svc.view.Roster().BlobHolders(group), full)) < catalog.MinCopies {
+// A put with a condition, as of a head, may grow until they are swamped. The rest of the reserve is for Pebble's logs and compactions.
+func (svc *Service) checkRoom(ctx context.Context, group int, put *catalog.Command) error {
+	conditional := put.Condition != catalog.Condition{}
+	full := func(node roster.NodeID) bool {
+		f := svc.view.FillOf(node)
+		return f.Full && (!conditional || blobdir.Swamped(f.Used, f.Free))
+	}
+	if len(slices.DeleteFunc(svc.view.Roster().BlobHolders(group), full)) >= catalog.MinCopies {
+		return nil
+	}
+	if !conditional {
+		return catalog.ErrFull
+	} else if put.Object.Size <= smallGrowth {
+		return nil
+	}
+	old, err := svc.Get(ctx, put.Key)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	} else if put.Object.Size > int64(len(old.Inline))+smallGrowth {
 		return catalog.ErrFull
 	}
 	return nil

@@ -74,6 +74,7 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 		return err
 	}
 	r.stored = at
+	r.host.cfg.Budget.Deleted(txn.Freed)
 	r.host.cfg.Observer.Applied(r.group, txn.Effects)
 	r.do(func() {
 		for _, c := range changes {

@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -63,6 +64,7 @@ type Config struct {
 	Node          roster.NodeID
 	Groups        int
 	Stamp         *Stamp
+	Budget        *budget.Budget
 	Transport     Transport
 	Observer      Observer
 	// Lag, unless nil, returns how long goroutines have had to wait for a processor of late.

@@ -130,6 +130,7 @@ func (h *Host) commit(writes []write) error {
 			return err
 		}
 	}
+	size := batch.Len() // Pebble takes a large batch's bytes away as it commits them.
 	if !batch.Empty() {
 		if err := h.cfg.Stamp.Commit(batch); err != nil {
 			return err
@@ -151,7 +152,7 @@ func (h *Host) commit(writes []write) error {
 			r.do(func() { r.respondLocked(w.message) })
 		}
 	}
-	return nil
+	return h.cfg.Budget.Logged(h.ctx, h.cfg.DB, size)
 }
 
 func (w write) stage(batch *pebble.Batch) error {
@@ -161,6 +162,9 @@ func (w write) stage(batch *pebble.Batch) error {
 	var err error
 	note := func(e error) { err = errors.Join(err, e) }
 	if w.replacesState() {
+		size, failed := r.host.cfg.DB.EstimateDiskUsage([]byte(catalog.SpaceOf(g)), []byte(catalog.SpaceOf(g+1)))
+		r.host.cfg.Budget.Deleted(int(size))
+		note(failed)
 		note(batch.DeleteRange(logPrefix(g), logPrefix(g+1), nil))
 	}
 	if w.destroy {

@@ -15,6 +15,8 @@ const (
 	keepEntries = 128
 	keepFor     = 5 * time.Second
 	holdEntries = 8192
+	// diskBytes bounds the applied entries on the disk, however few they are.
+	diskBytes = 512 << 10
 )
 
 // For a follower that gets a snapshot, a leader keeps all later entries, until they take holdBytes more than the snapshot:
@@ -31,8 +33,9 @@ type retention struct {
 	// recent was its applied index at since, and old that of keepFor earlier, or more.
 	since       time.Time
 	recent, old uint64
-	// erased is up to where the disk has been told to forget.
-	erased uint64
+	// erased is up to where the disk has been told to forget, and erasedBytes what bytes was then.
+	erased      uint64
+	erasedBytes int64
 	// bytes is the size of all entries that it has applied.
 	bytes int64
 	holds map[uint64]*hold // by follower
@@ -76,19 +79,24 @@ func (h *hold) stands(match, applied uint64, bytes int64) bool {
 func (r *replica) truncateLocked() {
 	applied, k := r.position.Index, &r.retention
 	first, _ := r.log.FirstIndex()
-	if applied < max(first, k.erased)+2*keepEntries {
+	large := k.bytes-k.erasedBytes > diskBytes
+	if !large && applied < max(first, k.erased)+2*keepEntries {
 		return
 	}
 	if time.Since(k.since) >= keepFor {
 		k.since, k.recent, k.old = time.Now(), applied, k.recent
 	}
-	upTo := applied - keepEntries
-	term, err := r.log.Term(upTo)
+	upTo := applied - min(applied, keepEntries)
+	erase := upTo
+	if large {
+		erase = applied
+	}
+	term, err := r.log.Term(erase)
 	if err != nil {
 		return // A snapshot has just replaced the log.
 	}
-	k.erased = upTo
-	r.host.writes.push(write{replica: r, truncate: Position{Index: upTo, Term: term}})
+	k.erased, k.erasedBytes = erase, k.bytes
+	r.host.writes.push(write{replica: r, truncate: Position{Index: erase, Term: term}})
 
 	upTo = min(upTo, k.old)
 	holds := k.holds

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -77,7 +78,7 @@ func (c *trio) open(node roster.NodeID, disk vfs.FS) (h *Host, end func(), err e
 	}
 	h, err = Open(c.t.Context(), Config{
 		DB: db, FS: disk, PatientFS: disk, Incoming: "/incoming", Node: node, Groups: 1, Stamp: must(LoadStamp(db)),
-		Transport: c, Observer: c, Fail: func(err error) { c.t.Log(err); c.failure.Store(&err) }, Log: log,
+		Budget: budget.New(disk, "/"), Transport: c, Observer: c, Fail: func(err error) { c.t.Log(err); c.failure.Store(&err) }, Log: log,
 	})
 	if err != nil {
 		return nil, nil, errors.Join(err, db.Close())

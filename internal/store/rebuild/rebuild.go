@@ -19,8 +19,6 @@ import (
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/peer"
-	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/store/shards"
 	"github.com/stet-run/stet/internal/store/trust"
 )
 
@@ -67,7 +65,7 @@ type Damage struct {
 	Unborn []int `cbor:",omitempty"`
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
-	// Stripes counts those that have a quorum, and are so because too many shards of an object are lost.
+	// Stripes counts those that have a quorum, and are so because all copies of an object are lost, or too many of its shards.
 	Stripes int `cbor:",omitempty"`
 }
 
@@ -197,28 +195,6 @@ func (c census) damage() (Damage, error) {
 	return d, nil
 }
 
-// assess adds to a census's damage the groups that have lost a coded object. Disks outside a group can cause that.
-func (svc *Service) assess(ctx context.Context, c census) (Damage, error) {
-	d, err := c.damage()
-	for g := 0; g < d.Groups && err == nil; g++ {
-		var lost []string
-		if d.Survivors[g] != "" || slices.Contains(d.Unborn, g) {
-			continue
-		} else if lost, err = svc.lostStripes(ctx, c, g); len(lost) > 0 {
-			d.Survivors[g], d.Stripes = c.longest(g).Member.Name, d.Stripes+1
-		}
-	}
-	return d, err
-}
-
-// lostStripes returns the keys of a group's objects that have too few shards left.
-func (svc *Service) lostStripes(ctx context.Context, c census, group int) (keys []string, err error) {
-	if shards.InUse(svc.view.Roster()) {
-		err = svc.local.Client.Call(ctx, c.newest(group).Member.Addr, LostPath, group, &keys)
-	}
-	return keys, err
-}
-
 func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
 	c, err := svc.takeCensus(ctx)
 	if err == nil {
@@ -303,76 +279,6 @@ func persist(ctx context.Context, step func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	return retry.Do(ctx, 200*time.Millisecond, 200*time.Millisecond, step)
-}
-
-// dropLost deletes the objects of a group that need a blob which neither its replicas nor its parent's have.
-// It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
-func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
-	c, err := svc.takeCensus(ctx)
-	if err != nil {
-		return err
-	}
-	holders := c.present(c.newest(group).Reports[group].Seats.All())
-	if len(holders) < roster.Copies || slices.ContainsFunc(svc.view.Roster().Holders(group), func(node roster.NodeID) bool {
-		return !slices.ContainsFunc(holders, func(a trust.Account) bool { return a.Member.ID == node })
-	}) {
-		return errors.New("it has too few replicas")
-	}
-	lent, err := svc.lentTo(ctx, c, group) // First, as a parent gives its blobs up once the child has them.
-	if err != nil {
-		return err
-	}
-	var lost map[string]string
-	// A blob may pass from a node that has yet to be asked to one that has been, and the first then give up its seat.
-	for i, holder := range slices.Concat(holders, holders) {
-		var lacking map[string]string
-		if err := svc.local.Client.Call(ctx, holder.Member.Addr, LackingPath, group, &lacking); err != nil {
-			return err
-		}
-		if i == 0 {
-			lost = lacking
-		}
-		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" || lent[blob] }); len(lost) == 0 {
-			break
-		}
-	}
-	if shards.InUse(svc.view.Roster()) {
-		if err := svc.local.Client.Call(ctx, c.newest(group).Member.Addr, shards.RelocatePath, group, nil); err != nil {
-			return err
-		}
-	}
-	coded, err := svc.lostStripes(ctx, c, group)
-	if err != nil {
-		return err
-	}
-	for _, key := range append(slices.Compact(slices.Sorted(maps.Values(lost))), coded...) {
-		svc.local.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
-		if err := svc.data.Commit(ctx, group, catalog.Command{Op: catalog.Delete, Key: key}); err != nil {
-			return err
-		}
-		d.Dropped = append(d.Dropped, key[1:])
-	}
-	return nil
-}
-
-// lentTo returns the blobs that a new group can still copy from its parent, whose nodes need not be its own.
-func (svc *Service) lentTo(ctx context.Context, c census, group int) (map[string]bool, error) {
-	lent := map[string]bool{}
-	parent, ok := svc.view.Parent(group)
-	if !ok {
-		return lent, nil
-	}
-	holders := c.present(c.newest(parent).Reports[parent].Seats.All())
-	for _, holder := range slices.Concat(holders, holders) {
-		var held []string
-		if err := svc.local.Client.Call(ctx, holder.Member.Addr, HeldPath, parent, &held); err != nil {
-			return nil, err
-		}
-		for _, blob := range held {
-			lent[blob] = true
-		}
-	}
-	return lent, nil
 }
 
 type forceArgs struct {

@@ -60,7 +60,9 @@ type Config struct {
 	Store   Store
 	// Commit runs a command in a group.
 	Commit func(ctx context.Context, group int, c catalog.Command) error
-	Pace   Pace
+	// Lost is told of a group's blobs that have a block which every node lacks. It may modify them.
+	Lost func(ctx context.Context, group int, blobs map[catalog.Ticket]bool) error
+	Pace Pace
 	// UploadMemory bounds the bytes of uploads in progress.
 	UploadMemory int64
 	Log          *slog.Logger

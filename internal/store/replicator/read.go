@@ -26,6 +26,9 @@ const (
 
 var errStalled = fmt.Errorf("%w: a node's read has stalled", catalog.ErrUnavailable)
 
+// errLost means that all nodes which may have a block have answered with [catalog.ErrBadCopy].
+var errLost = errors.New("every node has answered")
+
 // Read writes n bytes of a blob, from off on, to w. It never writes a byte that it has not verified.
 func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n int64, w io.Writer) error {
 	span, emit := blobdir.Unframe(e, off, n, w)
@@ -71,7 +74,11 @@ func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit 
 		if patience < lastPatience && errors.Is(errors.Join(failures...), errStalled) && span.First == before {
 			patience = lastPatience
 		} else if span.First == before {
-			return unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
+			err := unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
+			if len(failures) == 0 || slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, catalog.ErrBadCopy) }) {
+				return err
+			}
+			return fmt.Errorf("%w: %w", err, errLost)
 		}
 	}
 }
@@ -177,7 +184,7 @@ func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) er
 	if k.Ledger.report(group, want{span.Extent, damaged}) && damaged {
 		k.Log.Warn("found a damaged copy", "group", group, "blob", span.Blob.String(), "block", span.First, "err", err)
 	}
-	return err
+	return fmt.Errorf("%w: %w", catalog.ErrBadCopy, err)
 }
 
 // Exhausted reports whether a read failed for want of descriptors or memory, which says nothing about the copy.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -166,33 +165,45 @@ func (k *Keeper) Fence(ctx context.Context, group int, orphans map[catalog.Ticke
 // repair fetches the blobs that a group lacks, and reports whether it got them all.
 func (k *Keeper) repair(ctx context.Context, group int) bool {
 	var wg sync.WaitGroup
-	var failure atomic.Pointer[error]
+	var mu sync.Mutex
+	var failure error
+	lost := map[catalog.Ticket]bool{}
 	for _, w := range k.Ledger.wants(group) {
 		if k.repairs.Acquire(ctx, 1) != nil {
 			break
 		}
 		wg.Go(func() {
 			defer k.repairs.Release(1)
-			if err := k.restore(ctx, group, w); err != nil {
-				failure.Store(&err)
-			} else {
+			err := k.restore(ctx, group, w)
+			if err == nil {
 				k.Ledger.settle(group, w)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if failure = err; errors.Is(err, errLost) {
+				lost[w.Blob] = true
 			}
 		})
 	}
 	wg.Wait()
-	err := failure.Load()
-	if err != nil && ctx.Err() == nil {
-		missing, _ := k.Ledger.Missing(group)
-		k.Log.Warn("cannot repair yet", "group", group, "missing", missing, "err", *err)
+	if len(lost) > 0 {
+		failure = errors.Join(failure, k.Lost(ctx, group, lost))
 	}
-	return err == nil
+	if failure != nil && ctx.Err() == nil {
+		missing, _ := k.Ledger.Missing(group)
+		k.Log.Warn("cannot repair yet", "group", group, "missing", missing, "err", failure)
+	}
+	return failure == nil
 }
 
-// Lacks reports whether the node has no copy of a blob, or one that it knows to be damaged.
-func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
-	k.Ledger.with(group, func(a *account) { lacks = a.wanted[e.Blob].damaged })
-	return lacks || !k.BlobDir.Has(group, e)
+// Lacks reports whether the node has no copy of a blob, or a damaged one that the others' blocks do not make whole.
+func (k *Keeper) Lacks(ctx context.Context, group int, e catalog.Extent) bool {
+	var damaged bool
+	if k.Ledger.with(group, func(a *account) { damaged = a.wanted[e.Blob].damaged }); damaged {
+		return k.gather(ctx, group, blobdir.Whole(e), func([]byte) error { return nil }) != nil
+	}
+	return !k.BlobDir.Has(group, e)
 }
 
 // Owed returns how much of the directory's room will go to copies that it lacks.

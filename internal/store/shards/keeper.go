@@ -36,6 +36,8 @@ type Catalog interface {
 	// Reserve returns the first of n new tickets in a row. They do not become void by this node's doing until Release.
 	Reserve(group, n int) catalog.Ticket
 	Release(group int, first catalog.Ticket)
+	// ReportLost tells the cluster that a blob of the object at key cannot be read, though all its holders answer.
+	ReportLost(ctx context.Context, key string, blob catalog.Ticket) error
 	// Replicate stores a stripe's object anew, as copies.
 	Replicate(ctx context.Context, group int, s *catalog.Stripe) error
 }

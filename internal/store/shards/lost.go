@@ -69,21 +69,46 @@ func (held stock) lacks(shard catalog.Shard) bool {
 // takeStock returns the stripes of a local group, and which of their shards are where it has them.
 func (k *Keeper) takeStock(ctx context.Context, group int) (map[catalog.Ticket]catalog.Stripe, stock, error) {
 	stripes := map[catalog.Ticket]catalog.Stripe{}
-	holdings := map[string][]filed{}
-	err := k.Local.Host.Read(ctx, group, func(v catalog.View) error {
-		return v.Stripes(func(s catalog.Stripe) {
-			stripes[s.ID] = s
-			for _, shard := range s.Shards {
-				holdings[shard.Holder] = append(holdings[shard.Holder], filed{Bin: k.Bin(s.Key), Blob: shard.Blob})
-			}
-		})
-	})
+	err := k.Local.Host.Read(ctx, group, func(v catalog.View) error { return v.Stripes(func(s catalog.Stripe) { stripes[s.ID] = s }) })
 	if err != nil {
 		return nil, nil, err
 	}
+	held, err := k.askHolders(ctx, slices.Collect(maps.Values(stripes))...)
+	return stripes, held, err
+}
+
+// reportIfLost reports a stripe that its holders cannot supply. Whatever fails here is tried again with the stripe's repair.
+func (k *Keeper) reportIfLost(ctx context.Context, group int, s catalog.Stripe) {
+	members := k.look().byName
+	if slices.ContainsFunc(s.Shards, func(shard catalog.Shard) bool {
+		m, member := members[shard.Holder]
+		return member && !k.well(m.ID)
+	}) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
+	defer cancel()
+	if held, err := k.askHolders(ctx, s); err != nil || !k.lost(ctx, &s, held) {
+		return
+	}
+	// The stripe may have been deleted meanwhile, or its shards moved.
+	now, err := k.Catalog.Shards(ctx, group, catalog.ShardQuery{Stripes: []catalog.Ticket{s.ID}})
+	if err == nil && len(now.Stripes) == 1 && now.Stripes[0].Moves == s.Moves {
+		_ = k.Catalog.ReportLost(ctx, s.Key, s.ID)
+	}
+}
+
+// askHolders returns which shards of some stripes are where those have them.
+func (k *Keeper) askHolders(ctx context.Context, stripes ...catalog.Stripe) (stock, error) {
+	holdings := map[string][]filed{}
+	for _, s := range stripes {
+		for _, shard := range s.Shards {
+			holdings[shard.Holder] = append(holdings[shard.Holder], filed{Bin: k.Bin(s.Key), Blob: shard.Blob})
+		}
+	}
 	var mu sync.Mutex
 	held := stock{}
-	err = each(ctx, slices.Collect(maps.Keys(holdings)), auditsAtOnce, func(name string) (err error) {
+	err := each(ctx, slices.Collect(maps.Keys(holdings)), auditsAtOnce, func(name string) (err error) {
 		var there Inventory
 		if m, member := k.look().byName[name]; member {
 			err = k.Local.Client.Call(ctx, m.Addr, InventoryPath, holdings[name], &there)
@@ -93,7 +118,7 @@ func (k *Keeper) takeStock(ctx context.Context, group int) (map[catalog.Ticket]c
 		held[name] = there
 		return err
 	})
-	return stripes, held, err
+	return held, err
 }
 
 // lost reports whether a stripe cannot be read from what its holders have. Damaged shards suffice unless too many fail in the same block.

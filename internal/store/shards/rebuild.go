@@ -84,6 +84,8 @@ func (k *Keeper) rebuild(ctx context.Context, j job) (sum uint32, err error) {
 	defer release()
 	r := blobdir.Record{Group: k.Bin(j.Stripe.Key), Extent: e, Bytes: memory}
 	if sum, err = k.compute(ctx, j, r); err != nil {
+		endTurn()
+		k.reportIfLost(ctx, j.Group, j.Stripe)
 		return 0, err
 	}
 	if j.To != k.Local.Self.ID {

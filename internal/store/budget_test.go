@@ -1,0 +1,90 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
+)
+
+// startScarce starts three nodes that have only so many bytes left once full is set.
+func startScarce(t *testing.T, left uint64) (_ *cluster, full *atomic.Bool) {
+	c, full := newCluster(t, 3), new(atomic.Bool)
+	for i, n := range c.nodes {
+		n.env.fs = scarceFS{n.disk, full, left}
+		c.start(i)
+	}
+	c.waitReady()
+	return c, full
+}
+
+func (c *cluster) metaSize(i int) int64 {
+	return (&smallDisk{FS: c.nodes[i].disk}).size(path.Join(c.nodes[i].cfg.Dir, metaDir))
+}
+
+// replace puts an object in the place of any other, and so into the metadata.
+func (c *cluster) replace(key string, data []byte) error {
+	_, err := c.nodes[0].s3.Put(c.t.Context(), key, data, blob.Condition{ETag: "*"})
+	return err
+}
+
+func TestSwapsStayWithinTheReserveOfAFullDisk(t *testing.T) {
+	const left = blobdir.Reserve * 3 / 8 // What blobs leave at least.
+	c, full := startScarce(t, left)
+	for i := range 20 {
+		c.put(0, fmt.Sprint("head", i), nil)
+	}
+	full.Store(true)
+	for i := range 400 {
+		c.eventually("swap", func() error { return c.replace(fmt.Sprint("head", i%20), content(i, 200_000)) })
+		if size := c.metaSize(i % 3); size > left {
+			t.Fatalf("after %d swaps, 4 MB of objects take %d MiB", i, size/mib)
+		}
+	}
+}
+
+func TestDeletedSmallObjectsGiveTheirRoomBack(t *testing.T) {
+	c, full := startScarce(t, blobdir.Reserve)
+	for i := range 40 {
+		c.put(0, fmt.Sprint("key", i), nil)
+		c.eventually("swap", func() error { return c.replace(fmt.Sprint("key", i), content(i, mib)) })
+	}
+	shrink := func(to int64) {
+		t.Helper()
+		c.eventually("give room back", func() error {
+			if size := max(c.metaSize(0), c.metaSize(1), c.metaSize(2)); size > to {
+				return fmt.Errorf("the metadata takes %d MiB", size/mib)
+			}
+			return nil
+		})
+	}
+	full.Store(true)
+	shrink(60 * mib)
+	for i := range 40 {
+		c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), fmt.Sprint("key", i)) })
+	}
+	shrink(20 * mib)
+}
+
+func TestConditionalPutsCannotTakeTheLastRoom(t *testing.T) {
+	t.Parallel()
+	c, full := startScarce(t, blobdir.Reserve/8)
+	c.put(0, "head", content(1, 10_000))
+	full.Store(true)
+	n := 0
+	c.eventually("refuse a new object", func() error {
+		n++
+		if _, err := c.nodes[0].s3.Put(t.Context(), fmt.Sprint("key", n), content(n, 10_000), blob.Condition{Absent: true}); !errors.Is(err, blob.ErrFull) {
+			return errors.Join(errors.New("it is not refused for lack of room"), err)
+		}
+		return nil
+	})
+	if err := c.replace("head", content(2, mib)); !errors.Is(err, blob.ErrFull) {
+		t.Errorf("a swap that grows: %v", err)
+	}
+	c.eventually("swap without growing", func() error { return c.replace("head", content(3, 10_000)) })
+}
