@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"bytes"
-	"fmt"
 	"log/slog"
 	"runtime"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -138,15 +135,12 @@ func (w *processorWatch) lives() bool {
 
 // readProcessorLimit reads /proc, because prlimit needs a capability that a worker may lack.
 func readProcessorLimit(pid pidns.HostPID) (soft, hard time.Duration) {
-	text, _ := hostproc.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)) // One that has ended has no limits.
-	_, line, _ := bytes.Cut(text, []byte("Max cpu time"))
-	var words [2]string
-	_, _ = fmt.Fscan(bytes.NewReader(line), &words[0], &words[1])
-	parse := func(word string) time.Duration {
-		if seconds, err := strconv.ParseUint(word, 10, 32); err == nil {
-			return time.Duration(seconds) * time.Second
-		}
-		return noProcessorLimit
+	limits, _ := hostproc.ReadLimits(pid)
+	if len(limits) == 0 { // It has ended.
+		return noProcessorLimit, noProcessorLimit
 	}
-	return parse(words[0]), parse(words[1])
+	span := func(seconds uint64) time.Duration {
+		return time.Duration(min(seconds, uint64(noProcessorLimit/time.Second))) * time.Second
+	}
+	return span(limits[unix.RLIMIT_CPU].Cur), span(limits[unix.RLIMIT_CPU].Max)
 }

@@ -52,3 +52,14 @@ func hasOpen(name string) bool {
 		return strings.Contains(target, name)
 	})
 }
+
+func TestCommandsInheritTheLimitsOfInitAfterAMove(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Run("prlimit", "--pid", "1", "--fsize=1073741824", "--nofile=900")
+	a.Move()
+	a.Move()
+	if got := a.Run("sh", "-c", "prlimit --fsize --nofile --noheadings -o HARD | xargs"); got != "1073741824 900\n" {
+		t.Errorf("a command has the limits %q", got)
+	}
+}

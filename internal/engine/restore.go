@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -109,6 +110,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return fmt.Errorf("shared memory: %w", err)
 	}
 	defer objects.Close()
+	if err := nested.ifMounts((*mounts.Restorer).MakeLinkable); err != nil {
+		return fmt.Errorf("sandboxes: %w", err)
+	}
 	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects, s.Descriptors.Locked(), append(s.Descriptors.Uses(), s.Tasks.Uses()...))
 	if err != nil {
 		return fmt.Errorf("files: %w", err)
@@ -148,6 +152,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 			}
 			return spaces.Finish(ctx, tree.Procs, loader)
 		}},
+		{"sandboxes", func() error { return nested.ifMounts((*mounts.Restorer).Reserve) }},
 		{"databases", func() error { return renumberDatabases(s, databases, tree.Procs, src) }},
 		{"lists of mounts", func() error { return descriptors.OpenMountLists(tree.WithRoots) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
@@ -161,9 +166,11 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
+		{"watches", descriptors.Watch},
 		{"sandboxes", nested.finish},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
+		{"limits of init", tree.LimitInit},
 	} {
 		if err := step.run(); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -276,18 +277,22 @@ func (d *description) watchedInodes(wds map[int]bool) (map[int]notify.Inode, err
 	return inodes, nil
 }
 
-// restoreWatches must come last, so that the restore causes no events.
-func (r *Restorer) restoreWatches(socks *sockets.Restored) error {
-	instances := r.ofKind(KindInotify)
-	if len(instances) == 0 {
-		return nil
+// Watch follows [Restorer.Restore] and all else that touches a file, since watchers see everything from then on.
+// It first has the sandboxes' deleted files lose the names that the restore has lent them.
+func (r *Restorer) Watch() error {
+	instances, deleted := r.ofKind(KindInotify), map[fileref.ID]int{}
+	defer func() { closeAll(slices.Collect(maps.Values(deleted))) }()
+	if err := r.deleteLentNames(instances, deleted); err != nil || len(instances) == 0 {
+		return err
 	}
 	err := script.Steps(
 		func() error { return helper.OnOwnThread(func() error { return r.watchHandles(instances) }) },
 		func() error {
 			return r.watch(instances, false, func(w Watch) (int, error) {
 				if w.Socket != 0 {
-					return sockets.OpenBoundFile(socks.FD(w.Socket))
+					return sockets.OpenBoundFile(r.bound.FD(w.Socket))
+				} else if handle, ok := deleted[w.File]; ok {
+					return unix.FcntlInt(uintptr(handle), unix.F_DUPFD_CLOEXEC, 0)
 				}
 				return r.opener.Handle(w.File)
 			})
@@ -298,6 +303,24 @@ func (r *Restorer) restoreWatches(socks *sockets.Restored) error {
 		}
 	}
 	return err
+}
+
+// deleteLentNames leaves a handle in held for each watched file that loses its name.
+func (r *Restorer) deleteLentNames(instances []int, held map[fileref.ID]int) (err error) {
+	if r.opener.Mounts == nil {
+		return nil
+	}
+	lent := r.opener.Mounts.DeletedNames()
+	for _, i := range instances {
+		for _, w := range r.state.Descs[i].Inotify.Watches {
+			if _, ok := held[w.File]; !ok && w.File != 0 && lent[string(r.opener.File(w.File).Path)] {
+				if held[w.File], err = r.opener.Handle(w.File); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return r.opener.Mounts.DeleteNames()
 }
 
 // lastWD returns the highest number that a watch has had, as far as the cut could tell.

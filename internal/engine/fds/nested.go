@@ -7,11 +7,15 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/mounts"
+	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
@@ -80,6 +84,20 @@ func tmpfsCursor(d *description, fd int) *Cursor {
 
 // innerProcess matches the source path of a process's entry in a proc that a program has mounted.
 var innerProcess = regexp.MustCompile(`^/\.stet/\d+/\d+/`)
+
+// ofAny reports whether such a path is in the directory of one of the processes for which pids has true.
+func (r *Restorer) ofAny(path string, pids map[pidns.ActorPID]bool) bool {
+	namespaces, shown := r.opener.Namespaces, r.opener.Mounts.PidsOf(path)
+	_, entry := mounts.Split(path)
+	for pid, wanted := range pids {
+		inner := namespaces.Pids[pid]
+		depth := slices.Index(append([]nest.ID{0}, namespaces.Chain(inner.In)...), shown)
+		if wanted && depth >= 0 && strings.HasPrefix(entry, fmt.Sprintf("/%d/", append([]int32{int32(pid)}, inner.IDs...)[depth])) {
+			return true
+		}
+	}
+	return false
+}
 
 var mountList = regexp.MustCompile(`^/(proc|\.stet/\d+)/\d+/(task/\d+/)?mount(s|info)$`)
 

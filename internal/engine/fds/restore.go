@@ -37,7 +37,7 @@ type Restorer struct {
 	masters, slaves []int
 	// rebound has the path of each socket's file, which is made anew, by the handle that it had.
 	rebound map[string]string
-	// bound has the sockets that had to be made before the tree, or is nil.
+	// bound has the sockets that have been made so far, or is nil.
 	bound *sockets.Restored
 }
 
@@ -59,7 +59,9 @@ func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer,
 // bindFiles must come before any file is opened in a sandbox.
 func (r *Restorer) bindFiles() (err error) {
 	if o := r.opener; o.Namespaces != nil && r.state.Sockets != nil {
-		r.bound, err = sockets.Prepare(r.sb, r.state.Sockets, r.init, o.Namespaces)
+		if r.bound, err = sockets.Prepare(r.sb, r.state.Sockets, r.init, o.Namespaces); err == nil && o.Mounts != nil {
+			err = o.Mounts.Reorder()
+		}
 	}
 	return err
 }
@@ -79,7 +81,7 @@ func none(n int) []int { return slices.Repeat([]int{-1}, n) }
 // and still be root with all capabilities and the sandbox's root. It changes their user for a moment, which
 // resets the dumpable flag and the parent death signal.
 //
-// Afterwards, closing a file in one of them can drop a lock, and file watchers see all.
+// Afterwards, closing a file in one of them can drop a lock.
 func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 	r.procs = procs
 	layouts, err := r.layOut()
@@ -91,7 +93,7 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 	if err != nil {
 		return err
 	}
-	defer socks.Close()
+	r.bound = socks
 	each := func(f func(*layout) error) func() error {
 		return func() error {
 			return parallel.Each(layouts, 1, func(l *layout) error {
@@ -111,7 +113,7 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 		r.configure, r.refillInotifies, r.finishTerminals,
 		each(r.install), each(r.addGuests), each(r.takeOwnLocks), func() error { return r.lendLeases(layouts) },
 		r.breakLeases, each(r.finish), func() error { return r.setOwners(layouts) },
-		r.seekDescribing, r.restoreNodes, func() error { return r.restoreWatches(socks) },
+		r.seekDescribing, r.restoreNodes,
 	)
 }
 
@@ -187,7 +189,7 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 func (r *Restorer) OpenEnding(pids map[pidns.ActorPID]bool) error {
 	return r.createFiles(func(d *Desc) bool {
 		if path := string(r.opener.File(d.File).Path); innerProcess.MatchString(path) { // It is no harm to those of the others.
-			return !mountList.MatchString(path)
+			return !mountList.MatchString(path) || r.ofAny(path, pids)
 		}
 		pid, entry := r.opener.File(d.File).Process()
 		return pids[pid] && entry != "/stat" // That one is yet to be covered.

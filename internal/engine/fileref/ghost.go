@@ -6,7 +6,6 @@ import (
 	"os"
 	"path"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -94,16 +93,9 @@ func (t *Table) AddOrphan(fd int) error {
 	return nil
 }
 
-var linkableFlag = sync.OnceValues(func() (uint64, bool) {
-	return kernel.Enumerator("I_LINKABLE", "inode_state_flags_enum", "inode_state_flags_t")
-})
-
-// mayBeLinked tells a file from O_TMPFILE from one that also had O_EXCL, as most have. In doubt it says true.
 func mayBeLinked(fd int) bool {
-	flag, known := linkableFlag()
 	var r kernel.Reader
-	state := r.Field("inode", r.Field("file", r.File(fd), "f_inode"), "i_state")
-	return !known || r.Err != nil || state&flag != 0
+	return r.MayBeLinked(r.Field("file", r.File(fd), "f_inode"))
 }
 
 // removedParents returns the inode numbers of the removed directories above fd, if the host shows them.

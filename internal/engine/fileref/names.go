@@ -31,6 +31,11 @@ func (t *Table) Names(fd int, st *unix.Stat_t) ([]string, error) {
 		return nil, err
 	}
 	name, deleted := t.pathOf(link.Text, st)
+	if mounts.Private(name) {
+		if names := t.Mounts.PathsOf(st.Dev, st.Ino); names != nil {
+			return names, nil
+		}
+	}
 	if st.Nlink == 1 && !deleted || mounts.Private(name) {
 		return []string{name}, nil
 	}

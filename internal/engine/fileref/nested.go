@@ -59,6 +59,9 @@ func (e *entry) classifyNested(st *unix.Stat_t, link Link) (done bool, _ error) 
 	return true, nil
 }
 
+// InSandbox reports whether id names a file in a file system that a program has made.
+func (o *Opener) InSandbox(id ID) bool { return id != 0 && mounts.Private(string(o.File(id).Path)) }
+
 // mountedHandle returns a handle, which the caller closes, on a file that must be opened through a mount. Otherwise it returns -1.
 func (o *Opener) mountedHandle(id ID) (int, error) {
 	f, deleted := o.File(id), o.handles[id-1]

@@ -206,6 +206,9 @@ func (o *Opener) Carried(id ID) bool {
 // Handle returns a descriptor of the worker's that leads to the file. The caller closes it.
 func (o *Opener) Handle(id ID) (int, error) {
 	handle := o.handles[id-1]
+	if handle < 0 && o.Mounts != nil {
+		handle = o.Mounts.Nameless(string(o.File(id).Path))
+	}
 	if handle < 0 {
 		f, err := o.sb.Open(string(o.File(id).Path), unix.O_PATH|unix.O_NOFOLLOW)
 		if err != nil {

@@ -202,8 +202,8 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 // searches for it and returns [obstacle.Searched], since only a later
 // cut can tell that the path is right.
 func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
-	if path, ok := t.Mounts.PathOf(dev, ino); ok {
-		return t.AddPlain(dev, ino, path)
+	if paths := t.Mounts.PathsOf(dev, ino); paths != nil {
+		return t.AddPlain(dev, ino, paths[0])
 	}
 	id := fid{dev, h.Type, string(h.Bytes), shape}
 	name, ok := t.finder.lookUp(t.sb, id)
@@ -336,7 +336,7 @@ func (t *Table) Finish() (*State, error) {
 	if err := cmp.Or(t.finder.find(t.sb, t.watched), t.finder.findLinks(t.sb, t.linked)); err != nil {
 		return nil, err
 	}
-	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts, Orphans: slices.Compact(slices.Sorted(slices.Values(t.orphans)))}
+	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts, Orphans: slices.Compact(slices.Sorted(slices.Values(append(t.orphans, t.Mounts.Unlinked()...))))}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i, e := range t.entries {

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -394,17 +395,31 @@ func eachMapped(mappings []Mapping, p []byte, addr uint64, fill func(m *Mapping,
 func (site *Site) write(proc *tracee.Process, m *Mapping, p []byte, addr uint64) error {
 	const atOnce = 1 << 20 // So much is there twice for a moment.
 	for piece := range slices.Chunk(p, atOnce) {
-		if _, err := proc.WriteAt(piece, int64(addr)); err != nil {
+		if err := site.writePiece(proc, m, piece, addr); err != nil {
 			return err
-		}
-		if object, offset := site.Opener.Shared(m.File), m.Offset+addr-m.Start; object != 0 {
-			if err := site.Objects.KeepHoles(object, page.Range{Start: offset, End: offset + uint64(len(piece))}); err != nil {
-				return err
-			}
 		}
 		addr += atOnce
 	}
 	return nil
+}
+
+func (site *Site) writePiece(proc *tracee.Process, m *Mapping, p []byte, addr uint64) error {
+	under := page.Range{Start: m.Offset + addr - m.Start, End: m.Offset + addr - m.Start + uint64(len(p))}
+	write := func() error {
+		_, err := proc.WriteAt(p, int64(addr))
+		return err
+	}
+	if object := site.Opener.Shared(m.File); object != 0 {
+		return cmp.Or(write(), site.Objects.KeepHoles(object, under))
+	} else if !site.Opener.InSandbox(m.File) {
+		return write()
+	}
+	handle, err := site.Opener.Handle(m.File)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(handle)
+	return site.Objects.KeepingHoles(handle, under, write)
 }
 
 // mayLock reports whether the process has locks on memory, and this host allows them all.

@@ -19,9 +19,9 @@ import (
 // An unread node has more than the kernel's memory readily shows.
 type unread struct {
 	*Node
-	file          shmem.File
-	dentry        uint64
-	xattrs, locks bool
+	file                    shmem.File
+	dentry                  uint64
+	xattrs, locks, reserves bool
 }
 
 // A reading is an unread node, with a descriptor and the path from there.
@@ -69,7 +69,7 @@ func (t *Table) Capture(set *shmem.Set) error {
 		if r.Offset, done = set.Archived(r.file); done {
 			r.Size = r.file.Size
 		}
-		return done && !r.xattrs
+		return done && !r.xattrs && !r.reserves
 	})
 	return parallel.Each(files, 64, func(r reading) error {
 		if err := t.read(r, set); err != nil {
@@ -88,7 +88,7 @@ func (t *Table) read(r reading, set *shmem.Set) error {
 		}
 		return err
 	}
-	if r.is(unix.S_IFREG) && !r.file.Large() && !r.xattrs && !r.locks && r.path != "" { // Most are so, and take half the calls.
+	if r.is(unix.S_IFREG) && !r.file.Large() && !r.xattrs && !r.locks && !r.reserves && r.path != "" { // Most are so, and take half the calls.
 		return archive(openBelowFor(r.dir, r.path, unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK))
 	}
 	handle, err := openBelow(r.dir, r.path)
@@ -99,6 +99,9 @@ func (t *Table) read(r reading, set *shmem.Set) error {
 	if r.xattrs {
 		r.Xattrs, err = xattr.Read(t.sb, handle)
 	}
+	if err == nil && r.reserves {
+		err = t.readReserved(r, handle)
+	}
 	switch {
 	case err != nil || r.file.Size == r.Size:
 	case r.is(unix.S_IFLNK):
@@ -106,6 +109,16 @@ func (t *Table) read(r reading, set *shmem.Set) error {
 		_, err = unix.Readlinkat(handle, "", r.Target)
 	case !set.AddLarge(r.file, handle, r.system.root+r.system.paths[r.dentry]):
 		err = archive(shmem.OpenToRead(handle))
+	}
+	return err
+}
+
+func (t *Table) readReserved(r reading, handle int) error {
+	_, reserved, err := shmem.Allocation(handle)
+	if len(reserved) > 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		r.system.Reserved[r.system.paths[r.dentry]] = reserved
 	}
 	return err
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // mostSkipped bounds the inode numbers that a restore uses up in one tmpfs, which takes about 3 µs each.
@@ -100,9 +99,12 @@ func (n *Node) create(s *script.Script, name string) {
 	}
 }
 
+func (n *Node) times() []unix.Timespec {
+	return []unix.Timespec{{Sec: n.Atime[0], Nsec: n.Atime[1]}, {Sec: n.Mtime[0], Nsec: n.Mtime[1]}}
+}
+
 func (n *Node) setTimes(s *script.Script, name string) {
-	times := amd64.Words(uint64(n.Atime[0]), uint64(n.Atime[1]), uint64(n.Mtime[0]), uint64(n.Mtime[1]))
-	s.Add("set times", unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, times, unix.AT_SYMLINK_NOFOLLOW)
+	s.Add("set times", unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, script.Struct(n.times()), unix.AT_SYMLINK_NOFOLLOW)
 }
 
 // SetTimes gives the files in each tmpfs theirs. Call it once package shmem has filled the large ones.
@@ -117,22 +119,46 @@ func (r *Restorer) SetTimes() error {
 	return err
 }
 
-// complete adds the calls that would have stood in the restore's way: they delete names, and set limits.
-func (fs *FileSystem) complete(s *script.Script, root string) {
-	changed := map[string]bool{}
-	for _, e := range slices.Backward(fs.Entries) {
-		switch n := fs.Nodes[e.Node]; {
-		case e.Deleted && n.is(unix.S_IFDIR):
-			s.Add("rmdir", unix.SYS_RMDIR, root+e.Path)
-		case e.Deleted:
-			s.Add("unlink", unix.SYS_UNLINK, root+e.Path)
-		case changed[root+e.Path]:
-			n.setTimes(s, root+e.Path)
-		}
-		if e.Deleted {
-			changed[path.Dir(root+e.Path)] = true
+// Reserve has init set aside again what fallocate had in each tmpfs. Call it once memory is restored, which may punch holes there.
+func (r *Restorer) Reserve() error {
+	for i, fs := range r.FileSystems {
+		for name, pages := range fs.Reserved {
+			reserve := func(fd int) error { return shmem.ReserveFile(r.init, fd, pages) }
+			var err error
+			if fd := r.Nameless(rootOf(i) + name); fd >= 0 {
+				err = reserve(fd)
+			} else {
+				err = r.withSource(rootOf(i)+name, reserve)
+			}
+			if err != nil {
+				return fmt.Errorf("reserve room for %q in a tmpfs: %w", name, err)
+			}
 		}
 	}
+	return nil
+}
+
+// Reorder gives each directory of a tmpfs its order again once its sockets have been bound, which puts them first. No mount may exist yet.
+func (r *Restorer) Reorder() error {
+	var s script.Script
+	for i, fs := range r.FileSystems {
+		disturbed, aside := map[string]bool{}, "/"+rand.Text()
+		for _, e := range fs.Entries {
+			name := rootOf(i) + e.Path
+			if dir := path.Dir(name); disturbed[dir] {
+				s.Add("rename", unix.SYS_RENAME, name, rootOf(i)+aside)
+				s.Add("rename", unix.SYS_RENAME, rootOf(i)+aside, name)
+			} else if fs.Nodes[e.Node].is(unix.S_IFSOCK) {
+				disturbed[dir] = true
+			}
+		}
+	}
+	_, err := s.Run(r.init)
+	return err
+}
+
+// complete adds the call that sets the limits, which would have stood in the restore's way.
+func (fs *FileSystem) complete(s *script.Script, root string) {
 	flags := unix.MS_REMOUNT
 	if fs.ReadOnly {
 		flags |= unix.MS_RDONLY

@@ -32,13 +32,17 @@ func (t *Table) NameInode(inode uint64) (*Inode, error) {
 		}
 	}
 	if t.device(super) == t.sb.Devices().Root {
-		return &Inode{Number: uint32(t.Field("inode", inode, "i_ino")), Generation: uint32(t.Field("inode", inode, "i_generation"))}, t.errLocked()
+		return new(t.onVolume(inode)), t.errLocked()
 	}
 	path, found := t.sourceOf(inode, super)
 	if !found {
 		return nil, t.errLocked()
 	}
 	return &Inode{Path: path}, t.errLocked()
+}
+
+func (t *Table) onVolume(inode uint64) Inode {
+	return Inode{Number: uint32(t.Field("inode", inode, "i_ino")), Generation: uint32(t.Field("inode", inode, "i_generation"))}
 }
 
 func (t *Table) sourceOf(inode, super uint64) (path string, found bool) {

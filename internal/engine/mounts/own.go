@@ -4,6 +4,7 @@ import "cmp"
 
 // ownMounts are those of the actor's own namespace, which a restore finds in place.
 type ownMounts struct {
+	root   *ownMount
 	byRoot map[uint64]*ownMount
 	supers map[uint64]bool
 	// underRoot counts the kernel's mounts that the actor's root lies on.
@@ -43,7 +44,7 @@ func (t *Table) ownMounts() *ownMounts {
 	for m := root; m.parent != m.address && m.parent != 0; m = t.mountAt(m.parent) {
 		t.own.underRoot++
 	}
-	add(root, "")
+	t.own.root = add(root, "")
 	return t.own
 }
 

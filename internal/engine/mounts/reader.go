@@ -30,7 +30,7 @@ var loadView = sync.OnceValues(func() (*view, error) {
 	for i := range attrs {
 		attrs[i] = "vfs_inode." + attrs[i]
 	}
-	v.attrs, v.xattrs = v.inode.Add(attrs...), v.inode.Add("xattrs")
+	v.attrs, v.xattrs = v.inode.Add(append(attrs, "fallocend")...), v.inode.Add("xattrs")
 	return v, errors.Join(kernel.Load(), v.mount.Prepare(), v.entry.Prepare(), v.inode.Prepare(),
 		kernel.Offsets(map[string]*uint64{
 			"mount.mnt_mounts": &v.mountsAt, "mount.mnt_child": &v.siblingAt, "dentry.d_sib": &v.linkAt,

@@ -33,6 +33,7 @@ type Restorer struct {
 	home, root, underBench *os.File
 	ownPoints              []string         // Where paths lead to its mounts.
 	names                  map[*Node]string // A source path of each.
+	nameless               map[string]int   // Descriptors, by source path.
 
 	mu      sync.Mutex
 	absent  map[string]bool // The roots of the file systems that are yet to be made.
@@ -56,7 +57,7 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 		return nil, err
 	}
 	r := &Restorer{
-		State: s, sb: sb, init: init, namespaces: namespaces, changed: true, names: map[*Node]string{},
+		State: s, sb: sb, init: init, namespaces: namespaces, changed: true, names: map[*Node]string{}, nameless: map[string]int{},
 		absent: map[string]bool{}, done: map[ID]bool{}, roots: map[ID]int{}, points: map[ID]int{}, covered: map[coveredFile]int{},
 	}
 	var errs [4]error
@@ -91,6 +92,9 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 	}
 	if err == nil {
 		_, err = adaptations.Run(init)
+	}
+	if err == nil {
+		err = r.lendNames()
 	}
 	if err != nil {
 		r.Close()
@@ -167,6 +171,9 @@ func (r *Restorer) Open(id ID, source string, deleted int) (fd int, err error) {
 	if err := r.advanceLocked(); err != nil {
 		return -1, err
 	}
+	if deleted < 0 {
+		deleted = r.Nameless(source)
+	}
 	m := r.get(id)
 	root, exists := r.roots[id]
 	if !exists { // A mount that leads nowhere else gives a regular file the same rights.
@@ -176,7 +183,7 @@ func (r *Restorer) Open(id ID, source string, deleted int) (fd int, err error) {
 		defer unix.Close(root)
 	}
 	if deleted >= 0 {
-		if fd, err = reopenOn(root, deleted); errors.Is(err, unix.EOPNOTSUPP) { // An overlay has no file handles.
+		if fd, err = reopenOn(root, deleted); errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.ENOTDIR) { // An overlay has no file handles, and a file's mount takes none.
 			err = onMountThread(int(r.home.Fd()), func() (err error) { fd, err = cloneOf(deleted, m.Flags); return err })
 		}
 		return fd, err
@@ -231,6 +238,7 @@ func (r *Restorer) Close() {
 	closeAll(r.roots)
 	closeAll(r.points)
 	closeAll(r.covered)
+	closeAll(r.nameless)
 	for _, f := range []*os.File{r.home, r.root, r.underBench} {
 		f.Close()
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/xattr"
@@ -31,6 +32,8 @@ type State struct {
 	// Mounts[i] has the ID i+1, and comes after its parent.
 	Mounts      []*Mount
 	FileSystems []*FileSystem `cbor:",omitempty"`
+	// Deleted has the files of the volume that are mounted under a deleted name, by the source paths that a restore lends them.
+	Deleted map[string]Inode `cbor:",omitempty"`
 }
 
 // A Mount is one of a tree. Paths that begin at a mount's root are empty for the root itself.
@@ -89,6 +92,11 @@ type FileSystem struct {
 	// Nodes and Entries are what a tmpfs holds. The root comes first, and each directory before what is in it.
 	Nodes   []*Node `cbor:",omitempty"`
 	Entries []Entry `cbor:",omitempty"`
+	// These are by the paths of entries. Names has the last name of each deleted one that has another in its path, since
+	// that was taken. Linkable lists the files from O_TMPFILE that may yet get a name. Reserved has what fallocate has set aside.
+	Names    map[string]string      `cbor:",omitempty"`
+	Linkable []string               `cbor:",omitempty"`
+	Reserved map[string]page.Ranges `cbor:",omitempty"`
 }
 
 // An Entry is a name of Nodes[Node].
@@ -118,6 +126,13 @@ func (s *State) get(id ID) *Mount { return s.Mounts[id-1] }
 
 // ForbidsExec reports whether no file of a mount can be mapped as code.
 func (s *State) ForbidsExec(id ID) bool { return id != 0 && s.get(id).Flags&noExec != 0 }
+
+// PidsOf returns the pid namespace of the proc that has a private source path.
+func (s *State) PidsOf(path string) nest.ID {
+	root, _ := Split(path)
+	i, _ := strconv.Atoi(root[len(Bench)+1:]) // rootOf has made it.
+	return s.FileSystems[i].Pids
+}
 
 // FileIDs returns the numbers that the files with those private source paths had at the cut. It leaves out deleted names.
 func (s *State) FileIDs(paths map[string]bool) map[string]shmem.FileID {

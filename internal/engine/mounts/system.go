@@ -41,7 +41,7 @@ func (t *Table) systemOf(super uint64) *system {
 		return s
 	}
 	s := &system{
-		FileSystem: &FileSystem{Type: "tmpfs"}, root: rootOf(len(t.state.FileSystems)),
+		FileSystem: &FileSystem{Type: "tmpfs", Names: map[string]string{}, Reserved: map[string]page.Ranges{}}, root: rootOf(len(t.state.FileSystems)),
 		paths: map[uint64]string{}, taken: map[string]bool{}, walked: map[uint64]bool{}, nodes: map[uint64]int{}, links: map[uint64][]uint64{}, held: map[uint64]int{},
 	}
 	t.systems[super], t.state.FileSystems = s, append(t.state.FileSystems, s.FileSystem)
@@ -126,6 +126,13 @@ func (t *Table) place(s *system, dentry uint64, depth int) string {
 	}
 	path += "/" + name
 	t.addEntry(s, dentry, path)
+	switch n := s.Nodes[s.nodes[e.inode]]; {
+	case s == t.systems[standIns]:
+	case name != e.name:
+		s.Names[path] = e.name
+	case e.deleted && n.is(unix.S_IFREG) && name == fmt.Sprint("#", n.Number) && t.Field("inode", e.inode, "i_nlink") == 0 && t.MayBeLinked(e.inode):
+		s.Linkable = append(s.Linkable, path)
+	}
 	return path
 }
 
@@ -181,7 +188,7 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 		row = t.view.readInode(&t.Reader, inode)
 	}
 	word := func(n int) uint64 { return row.Word(t.view.attrs, n) }
-	u := unread{dentry: dentry, locks: word(12) != 0, Node: &Node{
+	u := unread{dentry: dentry, locks: word(12) != 0, reserves: word(17) != 0, Node: &Node{
 		Number: word(0), Mode: uint32(word(1)), UID: t.inner(word(2)), GID: t.inner(word(3)),
 		Atime: [2]int64{int64(word(4)), int64(word(5))}, Mtime: [2]int64{int64(word(6)), int64(word(7))},
 	}}
@@ -205,7 +212,7 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 	} else if u.Number = 0; u.is(unix.S_IFCHR) { // A terminal that has gone. Like it, a socket cannot be opened.
 		u.Mode ^= unix.S_IFCHR ^ unix.S_IFSOCK
 	}
-	if u.file.Size > 0 || u.xattrs {
+	if u.reserves = u.reserves && s != t.systems[standIns]; u.file.Size > 0 || u.xattrs || u.reserves {
 		s.unread = append(s.unread, u)
 	}
 	return u.Node
@@ -213,22 +220,31 @@ func (t *Table) readNode(s *system, dentry uint64) *Node {
 
 func selfLink(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
 
-// PathOf returns the source path of an inode, if that is in a tmpfs that a program has made.
-func (t *Table) PathOf(dev, ino uint64) (string, bool) {
+// PathsOf returns the source paths of an inode, if that is in a tmpfs that a program has made.
+// It has the deleted names only if there are no others.
+func (t *Table) PathsOf(dev, ino uint64) []string {
 	if t == nil {
-		return "", false
+		return nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var live, deleted []string
 	for _, s := range t.systems {
 		if s.Device != dev {
 			continue
 		}
-		if i := slices.IndexFunc(s.Entries, func(e Entry) bool { return s.Nodes[e.Node].Number == ino }); i >= 0 {
-			return s.root + s.Entries[i].Path, true
+		for _, e := range s.Entries {
+			if s.Nodes[e.Node].Number == ino && e.Deleted {
+				deleted = append(deleted, s.root+e.Path)
+			} else if s.Nodes[e.Node].Number == ino {
+				live = append(live, s.root+e.Path)
+			}
 		}
 	}
-	return "", false
+	if live == nil {
+		return deleted
+	}
+	return live
 }
 
 // onMountThread runs f on a thread of its own, which begins in the mount namespace behind a descriptor.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -18,19 +19,21 @@ import (
 
 // A Table collects the mounts of one cut. Goroutines may share it. A nil Table has none.
 type Table struct {
-	sb     *sandbox.Sandbox
-	survey *nest.Survey
-	init   *tracee.Process
-	plain  sync.Map // Has the address of each vfsmount that is known to be none of this package's.
+	sb      *sandbox.Sandbox
+	survey  *nest.Survey
+	init    *tracee.Process
+	version version.Version
+	plain   sync.Map // Has the address of each vfsmount that is known to be none of this package's.
 
 	mu sync.Mutex
 	reader
-	own     *ownMounts // Read when it is first needed.
-	seen    map[uint64]*sighting
-	systems map[uint64]*system // By the address of the superblock.
-	named   int                // The entries of every tmpfs.
-	state   State
-	refusal error
+	own      *ownMounts // Read when it is first needed.
+	seen     map[uint64]*sighting
+	systems  map[uint64]*system // By the address of the superblock.
+	named    int                // The entries of every tmpfs.
+	state    State
+	unlinked []uint64
+	refusal  error
 	// These have descriptors: for the roots of trees, and for those of mounts without what covers them.
 	tops, uncovered map[*sighting]int
 }
@@ -51,10 +54,10 @@ type sighting struct {
 	system *system
 }
 
-// NewTable returns an empty table for the stopped tree of a survey.
-func NewTable(sb *sandbox.Sandbox, survey *nest.Survey, init *tracee.Process) *Table {
+// NewTable returns an empty table for the stopped tree of a survey, in a cluster of version v.
+func NewTable(sb *sandbox.Sandbox, survey *nest.Survey, init *tracee.Process, v version.Version) *Table {
 	return &Table{
-		sb: sb, survey: survey, init: init, reader: newReader(),
+		sb: sb, survey: survey, init: init, version: v, reader: newReader(),
 		seen: map[uint64]*sighting{}, systems: map[uint64]*system{}, tops: map[*sighting]int{}, uncovered: map[*sighting]int{},
 	}
 }
@@ -191,6 +194,7 @@ func (t *Table) findSource(s *sighting) {
 	switch {
 	case s.Implied:
 		s.Source = s.origin.path
+	case t.entry(s.root).deleted && t.keepOnVolume(s):
 	case t.entry(s.root).deleted && (own.supers[s.super] || t.magic(s.super) != unix.TMPFS_MAGIC),
 		t.magic(s.super) == unix.NSFS_MAGIC, t.magic(s.super) == unix.PID_FS_MAGIC: // Those are mounted for setns, which is unavailable.
 		s.system = t.systemOf(standIns)
@@ -286,7 +290,8 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 		dentry = m.point
 	}
 	path := t.path(s.root, dentry)
-	at = Location{Mount: s.id, Path: s.Source + path, Deleted: t.entry(dentry).deleted}
+	_, lent := t.state.Deleted[s.Source]
+	at = Location{Mount: s.id, Path: s.Source + path, Deleted: t.entry(dentry).deleted && !lent}
 	if at.Entry, _ = t.inProc(s, path); s.system == nil {
 		at.Origin = s.origin.id
 	} else {

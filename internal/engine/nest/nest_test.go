@@ -68,3 +68,7 @@ func TestLostRights(t *testing.T) {
 	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
 		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy")
 }
+
+func TestFiles(t *testing.T) {
+	run(t, "files", "replaced_mount", "holes", "reserved", "linkable", "replaced", "watched", "linked_socket", "listed_socket", "zombies_mounts")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -20,7 +21,9 @@ type Objects struct {
 	state   *State
 	handles []int // O_PATH
 	created map[ID]int
-	byPath  map[string]ID
+	// punching is held while a hole in a file of a tmpfs may be filled, which another write would take for data.
+	punching sync.Mutex
+	byPath   map[string]ID
 	// filled has each object's pages that are no holes.
 	filled []page.Ranges
 }
@@ -209,15 +212,24 @@ func (o *Objects) KeepHoles(id ID, r page.Range) error {
 	if len(holes) == 0 {
 		return nil
 	}
-	fd, ok := o.created[id]
-	if !ok {
-		if fd, err = unix.Open(selfLink(handle), unix.O_WRONLY|unix.O_CLOEXEC, 0); errors.Is(err, unix.ETXTBSY) {
-			return nil // Nor could the actor have made holes in a program that it runs.
-		} else if err != nil {
-			return fmt.Errorf("open shared memory: %w", err)
-		}
-		defer unix.Close(fd)
+	if fd, ok := o.created[id]; ok {
+		return punchThrough(fd, holes)
 	}
+	return punch(handle, holes)
+}
+
+func punch(handle int, holes page.Ranges) error {
+	fd, err := unix.Open(selfLink(handle), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.ETXTBSY) {
+		return nil // Nor could the actor have made holes in a program that it runs.
+	} else if err != nil {
+		return fmt.Errorf("open shared memory: %w", err)
+	}
+	defer unix.Close(fd)
+	return punchThrough(fd, holes)
+}
+
+func punchThrough(fd int, holes page.Ranges) error {
 	for _, hole := range holes {
 		if err := unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(hole.Start), int64(hole.Len())); err != nil {
 			return fmt.Errorf("punch a hole: %w", err)

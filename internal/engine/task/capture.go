@@ -67,6 +67,9 @@ func newCapturer(g *tracee.Group, sb *sandbox.Sandbox, memo *Memo) (*capturer, e
 	if err := errors.Join(err, attrErr, unix.SchedGetaffinity(int(c.init.Pid), &c.initCPUs)); err != nil {
 		return nil, fmt.Errorf("read init: %w", err)
 	}
+	if c.state.InitLimits, err = changedLimits(c.init); err != nil {
+		return nil, fmt.Errorf("read init: %w", err)
+	}
 	c.initSlice = attr.Runtime
 	if c.initCPUs != memo.initCPUs {
 		*memo = Memo{initCPUs: c.initCPUs}

@@ -8,9 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // Scheduling is how a thread competes for processors and disks.
@@ -107,4 +109,32 @@ func applyLimits(s *script.Script, pid pidns.ActorPID, limits, ceilings []unix.R
 		}
 		s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, amd64.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
 	}
+}
+
+// changedLimits returns those of init's limits that it has not inherited from this process.
+func changedLimits(init *tracee.Process) (map[int]unix.Rlimit, error) {
+	changed := map[int]unix.Rlimit{}
+	limits, err := hostproc.ReadLimits(init.Pid)
+	for resource, its := range limits[:min(len(limits), limitCount)] {
+		var own unix.Rlimit
+		if err := unix.Prlimit(0, resource, nil, &own); err != nil {
+			return nil, err
+		}
+		if its == own {
+			continue
+		} else if its.Max == own.Max {
+			its.Max = unix.RLIM_INFINITY // It stays each host's own.
+		}
+		changed[resource] = its
+	}
+	return changed, err
+}
+
+// LimitInit gives init the limits that a program had set for it, as far as this host allows. Init may then open or fork nothing more.
+func (tree *Tree) LimitInit() (err error) {
+	for resource, l := range tree.state.InitLimits {
+		ceiling := tree.ceilings[resource].Max
+		err = errors.Join(err, tree.init.Run(inject.NewCall(unix.SYS_PRLIMIT64, 0, resource, amd64.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)))
+	}
+	return err
 }

@@ -29,6 +29,8 @@ type State struct {
 	Processes []*Process
 	// LastPid is the last id that the namespace handed out.
 	LastPid pidns.ActorPID
+	// InitLimits has, by resource, the limits of init that are not its host's. New commands inherit them.
+	InitLimits map[int]unix.Rlimit `cbor:",omitempty"`
 	// Nested is set if the actor has made namespaces.
 	Nested *nest.State `cbor:",omitempty"`
 	// Landlock is set if it has a domain or a ruleset.

@@ -23,8 +23,15 @@ func (a *assembly) furnish(path string) error {
 		return err
 	}
 	defer root.Close()
+	const shared = 0o777 | fs.ModeSticky
+	_, hadShm := root.Lstat("." + privateDir + "/shm")
 	for _, dir := range slices.Concat(a.pinned(), []string{privateDir, privateDir + "/shm", "/run/stet", "/proc", "/sys", "/dev"}) {
 		if err := ensureDir(root, dir); err != nil {
+			return err
+		}
+	}
+	if errors.Is(hadShm, fs.ErrNotExist) {
+		if err := root.Chmod("."+privateDir+"/shm", shared); err != nil {
 			return err
 		}
 	}
@@ -50,9 +57,8 @@ func (a *assembly) furnish(path string) error {
 	for _, dir := range dirs {
 		err = errors.Join(err, root.MkdirAll("."+dir, 0o755))
 	}
-	const shared = 0o777 | fs.ModeSticky
 	for dir, mode := range map[string]fs.FileMode{
-		"/": 0o755, "/root": 0o700, "/tmp": shared, "/var/tmp": shared, "/run/lock": shared, privateDir + "/shm": shared,
+		"/": 0o755, "/root": 0o700, "/tmp": shared, "/var/tmp": shared, "/run/lock": shared,
 	} {
 		err = errors.Join(err, root.Chmod("."+dir, mode))
 	}

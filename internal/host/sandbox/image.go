@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -42,9 +41,6 @@ func PrepareImage(path, workDir string) error {
 
 // furnishImage writes the files that describe the actor, except those that it has changed.
 func (a *assembly) furnishImage(root *os.Root) error {
-	if err := root.Chmod("."+privateDir+"/shm", 0o777|fs.ModeSticky); err != nil {
-		return err
-	}
 	for path, content := range a.ownFiles() {
 		path, noted := "."+path, "."+privateDir+"/"+filepath.Base(path)
 		last, err := root.ReadFile(noted)

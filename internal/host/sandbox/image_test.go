@@ -25,3 +25,17 @@ func TestAnotherHostNameKeepsTheInodesOfAnImage(t *testing.T) {
 		t.Error("/etc/hosts has been replaced")
 	}
 }
+
+func TestAnImagesShmKeepsItsMode(t *testing.T) {
+	dir := t.TempDir()
+	check(t, PrepareImage(dir, "/"))
+	a := assembly{plan: plan{Config: Config{Image: true, Hostname: "actor"}}}
+	for _, want := range []os.FileMode{0o777 | os.ModeSticky, 0o700} {
+		check(t, a.furnish(dir))
+		info, err := os.Stat(dir + privateDir + "/shm")
+		if check(t, err); info.Mode() != want|os.ModeDir {
+			t.Errorf("/dev/shm has mode %v, want %v", info.Mode(), want)
+		}
+		check(t, os.Chmod(dir+privateDir+"/shm", 0o700))
+	}
+}

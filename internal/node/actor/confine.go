@@ -18,6 +18,7 @@ func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandb
 func (in *parts) confine() error {
 	s := in.record.Spec
 	in.link.SetTenant(spec.Tenant(s.Name))
+	in.link.SetHostname(spec.Bare(s.Name))
 	if err := in.restrictAsBefore(); err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ type Resolver struct {
 	upstream []netip.AddrPort
 	busy     fair.Places
 	tenants  sync.Map // From a client's address, as text, to its tenant.
+	names    sync.Map // From the same to its host name, with a final dot.
 	guards   sync.Map // From the same to its [Guard].
 	// held has the clients whose rules only an earlier worker knew. Their queries wait. It does not change.
 	held map[string]hold
@@ -101,6 +102,24 @@ func (r *Resolver) Close() error { return errors.Join(r.udp.Close(), r.tcp.Close
 // SetTenant says whose share of the worker's queries the link takes.
 func (l *Link) SetTenant(tenant string) { l.node.dns.tenants.Store(slotAddr(l.slot).String(), tenant) }
 
+// SetHostname has the link's own name lead to loopback, as in the /etc/hosts that an actor starts with.
+// The fork of one that has changed that file finds only its parent's name there.
+func (l *Link) SetHostname(name string) {
+	l.node.dns.names.Store(slotAddr(l.slot).String(), dns.CanonicalName(name))
+}
+
+// resolveOwn returns nil unless the query is for the client's own name.
+func (r *Resolver) resolveOwn(client string, query *dns.Msg) *dns.Msg {
+	if own, _ := r.names.Load(client); len(query.Question) != 1 || own != dns.CanonicalName(query.Question[0].Name) {
+		return nil
+	}
+	reply := refusal(query, dns.RcodeSuccess)
+	if q := query.Question[0]; q.Qtype == dns.TypeA {
+		reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.IPv4(127, 0, 1, 1)}}
+	}
+	return reply
+}
+
 func (r *Resolver) owner(client net.Addr) fair.Owner {
 	o := fair.Lone(fair.Host(client))
 	if tenant, known := r.tenants.Load(o.Name); known {
@@ -118,6 +137,7 @@ func (r *Resolver) release(slot int) {
 func (r *Resolver) forget(slot int) {
 	client := slotAddr(slot).String()
 	r.tenants.Delete(client)
+	r.names.Delete(client)
 	if g, guarded := r.guards.Load(client); guarded { // Its last queries may still be in the socket.
 		time.AfterFunc(time.Minute, func() { r.guards.CompareAndDelete(client, g) })
 	}
@@ -137,6 +157,9 @@ func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
 
 // resolve returns nil if the client should ask again.
 func (r *Resolver) resolve(client, proto string, query *dns.Msg) *dns.Msg {
+	if reply := r.resolveOwn(client, query); reply != nil {
+		return reply
+	}
 	if h, held := r.held[client]; held {
 		select {
 		case <-h.Done():

@@ -2,7 +2,10 @@ package network
 
 import (
 	"net"
+	"net/netip"
 	"testing"
+
+	"github.com/miekg/dns"
 
 	"github.com/stet-run/stet/internal/base/fair"
 )
@@ -20,5 +23,18 @@ func TestATenantsManyActorsLeaveNameLookUpsToOthers(t *testing.T) {
 	}
 	if !ask("other", firstSlot+100) {
 		t.Error("another tenant's query is refused")
+	}
+}
+
+func TestOnlyAnActorResolvesItsOwnName(t *testing.T) {
+	n := &Node{dns: &Resolver{upstream: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}}}
+	(&Link{node: n, slot: firstSlot}).SetHostname("copy")
+	query := new(dns.Msg).SetQuestion("Copy.", dns.TypeA)
+	reply := n.dns.resolve(slotAddr(firstSlot).String(), "udp", query)
+	if reply == nil || len(reply.Answer) != 1 || !reply.Answer[0].(*dns.A).A.IsLoopback() {
+		t.Errorf("its own name gives %v", reply)
+	}
+	if reply := n.dns.resolveOwn(slotAddr(firstSlot+1).String(), query); reply != nil {
+		t.Errorf("another actor gets %v", reply)
 	}
 }
