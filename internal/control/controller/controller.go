@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/e2b"
 	"github.com/stet-run/stet/internal/control/front"
 	"github.com/stet-run/stet/internal/control/index"
@@ -152,10 +153,13 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, handler))
+		var unframed tunnel.Unframed
+		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			unframed.Reply(request.Conn(r.Context()), r, func() { handler.ServeHTTP(w, r) })
+		})))
 		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return request.NoteConnection(ctx, c) }
 		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
-		defer context.AfterFunc(running, func() { streams.Abort(); api.Close() })()
+		defer context.AfterFunc(running, func() { unframed.Abort(); api.Close() })()
 		return rpc.ServeOn(api, l)
 	})
 	group.Go(func() error { return requireKey(running, keys, store) })

@@ -35,8 +35,9 @@ type sandboxPortKey struct{}
 // e2bHosts serves the host names that E2B's packages compute, and leaves all others to next.
 type e2bHosts struct {
 	*gateway
-	next   http.Handler
-	asking chan struct{}
+	next     http.Handler
+	unframed tunnel.Unframed
+	asking   chan struct{}
 
 	portsMu sync.Mutex
 	ports   map[string]wire.Port // By label.
@@ -86,7 +87,7 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 		Transport: rotating{e.relayed}, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
 		ErrorHandler: answerInDoubt,
 	}
-	proxy.ServeHTTP(w, r)
+	e.unframed.Reply(clientOf(r).conn, r, func() { proxy.ServeHTTP(w, r) })
 }
 
 func answerInDoubt(w http.ResponseWriter, r *http.Request, _ error) {

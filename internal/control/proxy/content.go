@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"strconv"
 	"syscall"
@@ -17,7 +16,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/host/fileop"
@@ -46,7 +44,7 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 		err = f.config.Qualify(r.Context(), req)
 	}
 	if err == nil {
-		f.resetIfBroken(r, func() { err = f.transfer(w, r, req, compressed) })
+		err = f.transfer(w, r, req, compressed)
 	}
 	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
 	if err == nil && r.Method == http.MethodPut || r.ContentLength > 0 && r.ContentLength <= writeChunk {
@@ -55,39 +53,6 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		r.Header.Set("Content-Type", "application/json") // Whatever the body was, this is the form of the refusal.
 		rpc.Refuse(w, r, err)
-	}
-}
-
-// resetIfBroken calls reply. Only the connection's end ends a reply of HTTP/1.0, so that is a reset if reply panics or this process ends.
-func (s *Proxy) resetIfBroken(r *http.Request, reply func()) {
-	conn := request.Conn(r.Context())
-	if conn == nil || r.ProtoAtLeast(1, 1) {
-		reply()
-		return
-	}
-	linger := func(seconds int) {
-		if tcp, ok := tunnel.Innermost(conn).(*net.TCPConn); ok {
-			_ = tcp.SetLinger(seconds) // It fails only if already closed.
-		}
-	}
-	whole := false
-	defer func() {
-		if !whole {
-			tunnel.Abort(conn)
-		}
-		s.unframed.Delete(conn)
-	}()
-	s.unframed.Store(conn, nil)
-	linger(0)
-	reply()
-	linger(-1)
-	whole = true
-}
-
-// Abort resets the connections whose orderly end would pass for that of a reply. Call it before the server is closed.
-func (s *Proxy) Abort() {
-	for conn := range s.unframed.Range {
-		tunnel.Abort(conn.(net.Conn))
 	}
 }
 

@@ -5,7 +5,6 @@ package proxy
 import (
 	"context"
 	"net/http"
-	"sync"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -37,8 +36,6 @@ type Config struct {
 type Proxy struct {
 	config   Config
 	listings listings
-	// unframed has as keys the connections on which a reply of HTTP/1.0 is under way.
-	unframed sync.Map
 }
 
 // New returns a proxy.
