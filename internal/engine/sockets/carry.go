@@ -101,8 +101,13 @@ func (t *TCP) relayed() bool { return t.Note != nil && t.Phase != Direct }
 
 // carried returns the sockets with a new end of the worker's for each direct connection.
 func (r *Restored) carried(saved []*TCP) []*TCP {
-	all := make([]*TCP, 0, len(saved))
+	all, relays := make([]*TCP, 0, len(saved)), relaysOf(saved)
 	for _, t := range saved {
+		if relays[t.Peer] {
+			own := *t
+			own.Options = withoutDevice(t.Options)
+			t = &own
+		}
 		if t.Phase != Direct {
 			all = append(all, t)
 			continue
@@ -123,12 +128,18 @@ func withoutDevice(options []Option) []Option {
 	})
 }
 
-// dropped returns the sockets as a cut without a Carry would have saved them.
-func dropped(saved []*TCP) (all []*TCP) {
+// relaysOf tells by their IDs which sockets are the worker's ends.
+func relaysOf(saved []*TCP) map[uint64]bool {
 	relays := map[uint64]bool{}
 	for _, t := range saved {
 		relays[t.ID] = t.relayed()
 	}
+	return relays
+}
+
+// dropped returns the sockets as a cut without a Carry would have saved them.
+func dropped(saved []*TCP) (all []*TCP) {
+	relays := relaysOf(saved)
 	for _, t := range saved {
 		if t.relayed() {
 			continue

@@ -67,6 +67,7 @@ func (s *Set) resetForwardersLocked() {
 }
 
 // pursue repeats call, which gives the forwarder's host so long to answer, for as long as that may help.
+// A silent host may only be cut off, so that ends no durable connection.
 func (s *Set) pursue(ctx context.Context, egress bool, last error, call func(reach time.Duration) (net.Conn, error)) (net.Conn, error) {
 	heard := time.Now()
 	if errors.Is(last, os.ErrDeadlineExceeded) {
@@ -85,7 +86,7 @@ func (s *Set) pursue(ctx context.Context, egress bool, last error, call func(rea
 		switch {
 		case errors.Is(err, tunnel.ErrReset):
 			err = backoff.Permanent(err)
-		case time.Since(heard) > hostSilence-knock && s.actor.Heard(), egress && errors.Is(err, syscall.ECONNREFUSED):
+		case time.Since(heard) > hostSilence-knock && s.actor.Heard() && s.hold != HoldAll, egress && errors.Is(err, syscall.ECONNREFUSED):
 			err = backoff.Permanent(errForwarderDead)
 		}
 		return transport, err

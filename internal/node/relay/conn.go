@@ -109,6 +109,8 @@ type conn struct {
 	// free, if not nil, gives back its place on the worker.
 	free func()
 
+	// durable says that a reset could repeat an effect, so that it always has longPatience.
+	durable bool
 	// waiting says that it has no session.
 	waiting atomic.Bool
 
@@ -240,6 +242,9 @@ func (c *conn) isStopped() bool {
 }
 
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
+	if c.durable {
+		wait = longPatience
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
 	defer cancel()
 	c.waiting.Store(true)

@@ -12,6 +12,7 @@ import (
 var errGatewayGone = reason("its gateway has ended")
 
 // watchGateways resets the connections whose gateway has ended while they had no session, as during a move or a restart.
+// The leader cannot tell that from a gateway that is cut off, so durable ones wait on.
 func (n *Node) watchGateways() {
 	for before := map[*conn]*Set(nil); timers.Sleep(n.ctx, patience) == nil; {
 		before = n.resetForsaken(before)
@@ -26,7 +27,7 @@ func (n *Node) resetForsaken(before map[*conn]*Set) map[*conn]*Set {
 	waiting := map[*conn]*Set{}
 	for _, s := range sets {
 		for _, c := range s.list() {
-			if c.Role == inbound && c.waiting.Load() && tunnel.GatewayOf(c.Stream) != "" && s.actor.Heard() {
+			if c.Role == inbound && !c.durable && c.waiting.Load() && tunnel.GatewayOf(c.Stream) != "" && s.actor.Heard() {
 				waiting[c] = s
 			}
 		}

@@ -158,7 +158,7 @@ func (s *Set) addLocked(c *conn) {
 		c.atActor = c.socket.atPeer()
 	}
 	if s.hold == HoldAll {
-		mode = tunnel.Durable
+		mode, c.durable = tunnel.Durable, true
 	}
 	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)
 	c.end = c.covered
@@ -252,7 +252,10 @@ func (s *Set) remove(c *conn, orderly bool) {
 		s.ended = append(s.ended, ending{c.Forwarder, c.Stream, s.actor.Moment() + 1}) // A cut under way may still have it.
 	}
 	s.mu.Unlock()
-	c.close(orderly)
+	if c.close(orderly); c.Egress && c.durable { // The node keeps an ended stream only for longPatience, and a routine commit may take longer.
+		ended := s.actor.Moment()
+		time.AfterFunc(patience, func() { _ = s.actor.SaveMoment(s.ctx, ended) }) // It fails only as the instance ends.
+	}
 }
 
 // Reserve holds a place for a connection that is being made, until free is called.
