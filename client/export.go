@@ -12,11 +12,13 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // Export writes a kept generation of an actor or, if generation is 0, its state now, with all that [Client.Import] needs. The actor runs on.
 // It returns the generation. Before it begins again after a passing failure, it calls rewind to take back what it has written.
 func (c *Client) Export(ctx context.Context, name string, generation uint64, w io.Writer, rewind func() error) (exported uint64, err error) {
+	ctx = rpc.WithBegan(ctx)
 	err = c.retry(ctx, func() error {
 		if exported != 0 {
 			if err := rewind(); err != nil {
@@ -76,6 +78,7 @@ func (c *Client) Import(ctx context.Context, name string, file func(io.Writer) e
 
 // upload makes a call that takes a first message, and then one for each chunk of what write writes.
 func upload[Req, Res any](ctx context.Context, c *Client, method func(context.Context) *connect.ClientStreamForClient[Req, Res], first *Req, write func(io.Writer) error, chunk func([]byte) *Req) (answer *Res, err error) {
+	ctx = rpc.WithBegan(ctx)
 	err = c.retry(ctx, func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -602,7 +602,7 @@ type Usage struct {
 	UploadedBytes     int64                  `protobuf:"varint,6,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// What its followers have been sent.
 	FollowerBytes int64 `protobuf:"varint,35,opt,name=follower_bytes,json=followerBytes,proto3" json:"follower_bytes,omitempty"`
-	// For how long it has run. Unset after a restart of its worker.
+	// For how long it has run.
 	Uptime *durationpb.Duration `protobuf:"bytes,20,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// What restores have added to its limit on memory. It counts against its tenant's quota.
 	ExtraMemoryBytes int64 `protobuf:"varint,21,opt,name=extra_memory_bytes,json=extraMemoryBytes,proto3" json:"extra_memory_bytes,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,10 +25,20 @@ const (
 	reconnectHeader = "Stet-Reconnect"
 )
 
-// losslessCalls fail if work is lost during them.
-var losslessCalls = []string{
-	api.StetServiceCheckpointProcedure, api.StetServiceForkProcedure, api.StetServiceMoveProcedure,
-	api.StetServiceSuspendProcedure, api.StetServiceDrainProcedure,
+// undatedCalls and undatedServices never report a loss of work, so the leader need not know when they began.
+// They are the reads, and the nodes' own calls. Every other call is dated, at the cost of a round trip to the leader.
+var (
+	undatedCalls = []string{
+		api.StetServiceListProcedure, api.StetServiceInspectProcedure, api.StetServiceHistoryProcedure, api.StetServiceListNodesProcedure,
+		api.FeedServiceReadFeedProcedure, api.OverviewServiceOverviewProcedure, api.ImageServiceGetImageProcedure,
+	}
+	undatedServices = []string{api.ControlServiceName, api.RelayServiceName, api.GatewayServiceName}
+)
+
+// isDated takes the path of any request, such as one for metrics.
+func isDated(path string) bool {
+	service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return strings.HasPrefix(service, "stet.v1.") && !slices.Contains(undatedServices, service) && !slices.Contains(undatedCalls, path)
 }
 
 // ErrNotLeader refuses a call that has reached a controller which no longer leads.
@@ -46,7 +57,7 @@ func (t Clock) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 
 // PassStart returns the [BeganHeader] for a call that goes to the leader at address, or "" if that needs none.
 func PassStart(ctx context.Context, peers *http.Client, address, procedure string) (string, error) {
-	if !slices.Contains(losslessCalls, procedure) {
+	if !isDated(procedure) {
 		return "", nil
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+ClockPath, nil)

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -212,6 +213,9 @@ func (in builder) attach() error {
 		return err
 	}
 	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
+	if since := in.record.SinceBoot; since != 0 {
+		in.updateStatus(func(s *Status) { s.Started = time.Now().Add(since - fence.Now()) })
+	}
 	in.recallCommit()
 	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: packstore.Lost}); err != nil {
 		return err

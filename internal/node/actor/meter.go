@@ -8,11 +8,18 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// A meter counts what an instance uses. The kernel keeps most of that, so a later worker needs only the head's last reading.
+// meterFile has the last reading of an instance's meter. Its head has only that of its last commit.
+const meterFile = "meter.json"
+
+// A reading waits for keepPatience at most to be in that file, so that a disk which hangs holds up no caller.
+const keepPatience = 250 * time.Millisecond
+
+// A meter counts what an instance uses. The kernel keeps most of that, and a later worker finds the rest in meterFile.
 type meter struct {
 	mu      sync.Mutex
 	reading heads.Meter
@@ -21,13 +28,17 @@ type meter struct {
 	before  heads.Use
 	// relayed, unless nil, gives the bytes that have passed no link, under this worker.
 	relayed atomic.Pointer[func() (sent, received uint64)]
+	// keeping has room for the one write of meterFile that may be under way.
+	keeping chan struct{}
 }
 
-func (m *meter) open(last heads.Meter, r record) {
+func (m *meter) open(last heads.Meter, r record, path string) {
+	kept, _ := statefile.Load[heads.Use](path) // A new instance has none.
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.reading, m.started = last.For(r.Epoch), cmp.Or(r.Started, time.Now())
-	m.before = m.reading.Own
+	m.reading.Own = m.reading.Own.Max(kept)
+	m.before, m.keeping = m.reading.Own, make(chan struct{}, 1)
 }
 
 // sample takes the memory in a status for that of all the time since the last.
@@ -47,8 +58,39 @@ func (m *meter) sample(s Status) {
 // MeterRelay has the meter count what traffic gives.
 func (in *parts) MeterRelay(traffic func() (sent, received uint64)) { in.meter.relayed.Store(&traffic) }
 
-// Meter returns what the actor has used until now, or zero before Open.
+// Meter returns what the actor has used until now, or zero before Open. A later worker counts on from there.
 func (in *parts) Meter() heads.Meter {
+	reading := in.readMeter()
+	if reading.Epoch != 0 {
+		in.meter.keep(in.path(meterFile))
+	}
+	return reading
+}
+
+// keep writes the newest reading to path. Precondition: the meter is open.
+func (m *meter) keep(path string) {
+	written, late := make(chan struct{}), time.After(keepPatience)
+	select {
+	case m.keeping <- struct{}{}:
+	case <-late:
+		return
+	}
+	go func() {
+		m.mu.Lock()
+		own := m.reading.Own
+		m.mu.Unlock()
+		_ = statefile.Save(path, own) // Without it, a later worker counts on from the head.
+		<-m.keeping
+		close(written)
+	}()
+	select {
+	case <-written:
+	case <-late:
+	}
+}
+
+// readMeter is Meter for a commit, which keeps the reading itself.
+func (in *parts) readMeter() heads.Meter {
 	in.readStatus()
 	var link procfs.NetDevLine
 	_ = in.sandbox.InProc(func(dir string) error { // It fails only as the instance ends.

@@ -32,8 +32,9 @@ type record struct {
 	Spec         spec.Actor `json:"spec"`
 	// Ring is nil unless it is encrypted. It is kept here so that the next worker saves it without any controller.
 	Ring *keyring.Ring `json:"ring,omitempty"`
-	// Started is when it first ran.
-	Started time.Time `json:"started"`
+	// Started is when it first ran, and SinceBoot the same by [fence.Now], which nobody sets. Version 5 kept only the first.
+	Started   time.Time     `json:"started"`
+	SinceBoot time.Duration `json:"since_boot,omitempty"`
 	// Manifest is that of RestoredFrom, and ImageManifest that of the image. The release before kept neither.
 	Manifest      format.Ref `json:"manifest,omitzero"`
 	ImageManifest format.Ref `json:"image_manifest,omitzero"`
@@ -105,7 +106,7 @@ type Status struct {
 	CutHolder string
 	// Cuts counts those that were committed at once and the provisional ones, and FollowerBytes what its followers have been sent.
 	Cuts, FollowerBytes uint64
-	// Started is when the instance first ran, or zero if that was under an earlier process of the worker.
+	// Started is when the instance first ran, with a monotonic reading. It is zero if an earlier release has started it.
 	Started time.Time
 	// RestoredFrom is the generation that the instance began from.
 	RestoredFrom uint64

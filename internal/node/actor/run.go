@@ -45,8 +45,8 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	writer.Stalled = func(err error) {
 		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
 	}
-	in.meter.open(writer.Head().Meter, in.record)
-	writer.Meter = in.Meter
+	in.meter.open(writer.Head().Meter, in.record, in.path(meterFile))
+	writer.Meter = in.readMeter
 	in.writer.Store(writer)
 	in.running.Go(in.run)
 	in.running.Go(in.keepLimits)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -173,7 +174,7 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 func (in *Instance) markRunning() error {
 	go in.watchProgram()
 	in.host.disk.add(in.parts)
-	in.record.Started = time.Now()
+	in.record.Started, in.record.SinceBoot = time.Now(), fence.Now()
 	in.updateStatus(func(s *Status) { s.Started = in.record.Started })
 	data, err := json.Marshal(in.record)
 	if err != nil {

@@ -1,0 +1,42 @@
+package clustertest
+
+import (
+	"io"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
+)
+
+// The follower's connection to the leader is older than the loss.
+func TestACallThroughAFollowerIsNotToldOfAnEarlierLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.run("a", "")
+	saved := must(c.Checkpoint(c.ctx, "a", "first"))(t)
+	_, leader := c.states()
+	follower := c.controllers[int(leader[1]-'0')%3]
+	user := must(client.New(client.Config{Controllers: []string{follower}, Identity: c.issue(pki.Admin, "admin").PEM()}))(t)
+	defer user.Close()
+	for name, call := range map[string]func() error{
+		"export": func() error { return errOf(user.Export(c.ctx, "a", 0, io.Discard, func() error { return nil })) },
+		"share":  func() error { return errOf(user.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(true)})) },
+	} {
+		must(user.Inspect(c.ctx, "a"))(t)
+		c.awaitUptime("a")
+		must(c.Rollback(c.ctx, "a", saved))(t)
+		c.awaitUptime("a")
+		if err := call(); connect.CodeOf(err) == connect.CodeAborted {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// awaitUptime returns once an instance has run for longer than the slack with which the leader dates losses.
+func (c *cluster) awaitUptime(name string) {
+	from := c.inspect(name).GetUsage().GetUptime().AsDuration()
+	c.eventually("it has run on", func() bool { return (c.inspect(name).GetUsage().GetUptime().AsDuration() - from).Seconds() > 0.3 })
+}
