@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -67,6 +68,28 @@ func TestAnUpdateOutlivesARecoveryThatLosesIt(t *testing.T) {
 				return !s.Shared && s.Expires.Equal(expires) && s.Lifetime == 10*time.Hour && slices.Contains(s.Ports, 9000)
 			})
 		})
+	}
+}
+
+func TestAChangeOfOneLimitOutlivesARecoveryThatLosesIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	updated := map[string]heads.Head{}
+	for _, req := range []*v1.UpdateRequest{
+		{Name: "memory", MemoryBytes: 8 << 30}, {Name: "cpus", Cpus: new(1.0)},
+		{Name: "outbound", Outbound: &v1.Outbound{}}, {Name: "labels", Labels: map[string]string{"k": "v"}},
+	} {
+		c.run(req.Name, "")
+		id := must(c.Suspend(c.ctx, req.Name))(t).Id
+		takeBack := c.keep("heads/" + id)
+		must(c.Update(c.ctx, req))(t)
+		updated[id] = c.storedHead(id)
+		takeBack()
+		c.recoverHead(id)
+	}
+	c.announceRecovery()
+	for id, h := range updated {
+		c.eventually("the head has its "+h.Spec.Name+" again", func() bool { return reflect.DeepEqual(c.storedHead(id).Spec, h.Spec) })
 	}
 }
 

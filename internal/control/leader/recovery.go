@@ -1,11 +1,12 @@
 package leader
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/chans"
@@ -53,8 +54,7 @@ func (r reconciler) mend(id string) error {
 	}
 	defer end()
 	h, err := r.t.Heads.Stored(ctx, id)
-	if was, is := h.Spec, r.t.Heads.Spec(h); err == nil &&
-		(!slices.Equal(was.Ports, is.Ports) || was.Lifetime != is.Lifetime || !was.Expires.Equal(is.Expires) || was.Shared != is.Shared || was.Name != is.Name) {
+	if err == nil && !storedAlike(h.Spec, r.t.Heads.Spec(h)) {
 		h, err = r.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
 			return r.t.Heads.Spec(h), r.t.Sync(ctx) // A leader that has been replaced must not undo its successor's update.
 		})
@@ -73,4 +73,11 @@ func (r reconciler) mend(id string) error {
 		return fmt.Errorf("%s has come back as its removal ended", id) // The next search adopts it.
 	}
 	return nil
+}
+
+// storedAlike compares whole specs, as a head would hold them.
+func storedAlike(a, b spec.Actor) bool {
+	first, _ := json.Marshal(a) // Both have been stored as JSON.
+	second, _ := json.Marshal(b)
+	return bytes.Equal(first, second)
 }
