@@ -152,7 +152,7 @@ func (c *cluster) addWorker(i int) {
 	config := worker.Config{Name: name, Listen: c.address(10+i, 7200), Identity: c.issue(pki.Worker, name), ShuttingDown: n.shuttingDown.Load}
 	config.Advertise = c.relay(config.Listen, &n.isolated)
 	for _, address := range c.controllers {
-		config.Controllers = append(config.Controllers, c.relay(address, &n.isolated))
+		config.Controllers = append(config.Controllers, c.relay(c.relay(address, &n.host.leaderless), &n.isolated))
 	}
 	n.run = func(ctx context.Context) error {
 		return worker.RunOn(ctx, config, mortalHost{n.host, &n.dead}, mortalStore{store, &n.killed})

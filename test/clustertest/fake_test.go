@@ -50,8 +50,8 @@ type fakeHost struct {
 	repo      *snapshot.Repo
 	// broken makes every start fail, and unsavable every checkpoint.
 	broken, unsavable atomic.Bool
-	// storeless cuts its worker off from the store alone.
-	storeless atomic.Bool
+	// storeless cuts its worker off from the store alone, and leaderless from the controllers.
+	storeless, leaderless atomic.Bool
 	// stalledRounds holds up the checkpoints that begin a move, as the want of the store does.
 	stalledRounds atomic.Bool
 	// fetching makes its instances say that they wait for pages.

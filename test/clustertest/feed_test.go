@@ -88,3 +88,59 @@ func TestAFeedOutlivesItsLeaderAndTheIndex(t *testing.T) {
 		refused(t, err, connect.CodePermissionDenied, "its own tenant")
 	}
 }
+
+func TestTheFeedHasTheExitCodeOfAnActorThatIsRemovedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if strings.HasPrefix(op.Key, feed.Prefix) {
+			return errCut
+		}
+		return apply()
+	})
+	c.get(c.run("a", "") + "/exit")
+	c.eventually("the leader knows of the exit", func() bool {
+		return connect.CodeOf(errOf(c.Resume(c.ctx, "a"))) == connect.CodeFailedPrecondition
+	})
+	check(t, c.Remove(c.ctx, "a"))
+	c.store.SetFault(nil)
+	for r, err := range c.Feed(c.ctx, "", 0, true) {
+		if check(t, err); r.Kind == "exited" {
+			equal(t, r.GetExitCode(), 3)
+			return
+		}
+	}
+}
+
+func TestALeaderThatCannotFindAnActorRecordsNoNewInstance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := c.inspect("a").Id
+	c.nodes["w1"].host.leaderless.Store(true)
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == "heads/"+id {
+			return errCut
+		}
+		return apply()
+	})
+	c.kill("c1")
+	c.start("c1")
+	c.eventually("the leader has failed to read its head", func() bool {
+		a, _ := c.Inspect(c.ctx, "a")
+		return a.GetState() == "pending"
+	})
+	c.nodes["w1"].host.leaderless.Store(false)
+	c.store.SetFault(nil)
+	c.eventually("it is found", func() bool { return c.inspect("a").State == "running" })
+	check(t, c.Remove(c.ctx, "a"))
+	epochs := map[uint64]bool{}
+	for r, err := range c.Feed(c.ctx, "", 0, true) {
+		if check(t, err); r.Kind == "removed" {
+			return
+		} else if r.Kind == "running" {
+			equal(t, epochs[r.Epoch], false)
+			epochs[r.Epoch] = true
+		}
+	}
+}

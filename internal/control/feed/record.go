@@ -88,6 +88,8 @@ type Note struct {
 	Call string `json:"call,omitempty"`
 	// Found says that the leader has found the actor in this state, which an earlier one may have recorded.
 	Found bool `json:"found,omitempty"`
+	// ExitCode is that of an exit which the leader has read. The head may lose it before the record is made.
+	ExitCode *int `json:"exit_code,omitempty"`
 	// Meter is the last reading of an instance that is about to be killed.
 	Meter *heads.Meter `json:"meter,omitempty"`
 }
@@ -127,7 +129,7 @@ func (r Record) isDue(now time.Time, period time.Duration) bool {
 // It returns false if the note tells nothing new.
 func follow(last Record, n Note) (Record, bool) {
 	r := last
-	r.Event, r.State, r.ExitCode = n.Event, cmp.Or(last.State, Pending), nil
+	r.Event, r.State, r.ExitCode = n.Event, cmp.Or(last.State, Pending), n.ExitCode
 	if r.By = cmp.Or(r.By, Itself); n.Kind == Usage {
 		r.Asked, r.Asker = "", "" // It has long failed.
 		return r, last.Actor != ""
@@ -169,7 +171,7 @@ func (r *Record) measure(now Reading, noted *heads.Meter) {
 	if r.Disk = cmp.Or(h.Footprint.Disk, r.Disk); r.Kind == Removed {
 		r.Disk = 0
 	}
-	if r.Kind == Exited && h.State == heads.Exited && h.Epoch <= r.Epoch {
+	if r.Kind == Exited && r.ExitCode == nil && h.State == heads.Exited && h.Epoch <= r.Epoch {
 		r.ExitCode = &h.ExitCode
 	}
 	for _, l := range h.Losses {

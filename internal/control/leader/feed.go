@@ -147,6 +147,8 @@ func (n *noter) observeLocked(v placement.View) {
 		state = feed.Removed
 	} else if v.Address != "" && v.State != placement.StateRemoving {
 		state, epoch = feed.Running, v.Epoch
+	} else if state == feed.Pending && v.Unread {
+		state = ""
 	}
 	last, known := n.seen[v.ID]
 	again := epoch > last.epoch && (state == feed.Running || last.left && state != feed.Pending)
@@ -165,6 +167,8 @@ func (n *noter) observeLocked(v placement.View) {
 			note.Cause = "halt"
 		} else if state == feed.Suspended && fellAsleep(v.Record) {
 			note.Cause = "idle"
+		} else if state == feed.Exited {
+			note.ExitCode = v.ExitCode
 		}
 		if known {
 			n.keepLocked(note)

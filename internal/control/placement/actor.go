@@ -100,6 +100,8 @@ type Head struct {
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
+	// ExitCode is that of an Exited head.
+	ExitCode int
 	// Afresh says that the newest generation has no processes, and Trial that the restart which made it can be undone.
 	Afresh, Trial bool
 	// Idle says that it had changed little of late, and Hot that it had changed very much.
@@ -190,6 +192,9 @@ type actor struct {
 	badCommand bool
 	startedAt  time.Duration
 	retryAt    time.Duration
+	// unread says that the last read of its head went unanswered, and exitCode is from the last that found an exit.
+	unread   bool
+	exitCode *int
 	// failedRestart is the failure that has ended its last restart in this term.
 	failedRestart Result
 	// awaitsUntil is when a new actor stops waiting for a worker that is away.

@@ -261,7 +261,10 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	switch c.Kind {
 	case Read:
-		a.head, a.readAt = r.Head, s.now
+		a.head, a.readAt, a.unread = r.Head, s.now, false
+		if r.Head.Phase == Exited {
+			a.exitCode = new(r.Head.ExitCode)
+		}
 		s.answered++
 		if r.Head.Phase != Removed {
 			a.epoch = max(a.epoch, r.Head.Epoch)
@@ -350,7 +353,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	case c.Kind == Salvage:
 		a.reason = ""
 	case c.Kind == Read:
-		a.damaged, s.answered = r.Outcome == Failed, 0
+		a.damaged, a.unread, s.answered = r.Outcome == Failed, r.Outcome == Unanswered, 0
 	case c.Kind == Sweep:
 		limit = time.Minute
 	case r.Outcome == Unanswered:

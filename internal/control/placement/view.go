@@ -43,6 +43,10 @@ type View struct {
 	// Failures counts the steps that have failed in a row.
 	Failures   int
 	BadCommand bool
+	// Unread says that the store does not answer for its head. A pending actor may then run unreported.
+	Unread bool
+	// ExitCode is that of the last exit that this term has read.
+	ExitCode *int
 	// FailedRestart is why the restart of RollbackID has failed, if that happened in this term.
 	FailedRestart Result
 }
@@ -76,7 +80,8 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	v := View{
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
-		FailedRestart: a.failedRestart, Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
+		Unread: a.unread, ExitCode: a.exitCode, FailedRestart: a.failedRestart,
+		Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
 	}
 	t := s.tally(a)
 	if v.State = s.stateOf(t); t.under != nil {
