@@ -113,3 +113,19 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	equal(t, c.nodes["w1"].host.Deadline(id) > fence.Now(), true)
 	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(t).Epoch, 1)
 }
+
+func TestADrainedWorkerStaysSoAfterTheIndexIsLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	check(t, c.Drain(c.ctx, []string{"w2"}, nil))
+	c.wipe("c1")
+	c.start("c1")
+	var states map[string]string
+	c.eventually("it is heard", func() bool {
+		states, _ = c.states()
+		return states["w2"] == "drained" || states["w2"] == "ready"
+	})
+	equal(t, states["w2"], "drained")
+	check(t, c.Uncordon(c.ctx, []string{"w2"}))
+	c.run("a", "w2")
+}

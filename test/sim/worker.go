@@ -402,7 +402,7 @@ func (r *run) renew(a lease.Attempt) {
 	}
 	req := placement.Renewal{
 		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Zone: r.Zone, Features: r.Features,
-		Capacity: r.capacity(),
+		Capacity: r.capacity(), Cordon: r.life.Cordon(),
 	}
 	if r.known != r.version || r.life.Keeps() {
 		if req.Report = r.report(); req.Report.Lease != a.Lease {

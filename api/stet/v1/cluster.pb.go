@@ -228,7 +228,9 @@ type RenewRequest struct {
 	// It takes no calls, as its process is ending or has yet to find the actors of the last.
 	Restarting bool `protobuf:"varint,120,opt,name=restarting,proto3" json:"restarting,omitempty"`
 	// The zone that it is in, if it has been given one.
-	Zone          string `protobuf:"bytes,130,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,130,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The cordon that it keeps to. A leader that has lost its index takes that over.
+	Cordon        uint64 `protobuf:"varint,160,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *RenewRequest) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *RenewRequest) GetCordon() uint64 {
+	if x != nil {
+		return x.Cordon
+	}
+	return 0
 }
 
 type RenewResponse struct {
@@ -3101,7 +3110,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xbc\x05\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xd5\x05\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -3130,7 +3139,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"restarting\x18x \x01(\bR\n" +
 	"restarting\x12\x13\n" +
-	"\x04zone\x18\x82\x01 \x01(\tR\x04zoneJ\x04\b\x1f\x10 \"\xcc\x02\n" +
+	"\x04zone\x18\x82\x01 \x01(\tR\x04zone\x12\x17\n" +
+	"\x06cordon\x18\xa0\x01 \x01(\x04R\x06cordonJ\x04\b\x1f\x10 \"\xcc\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +

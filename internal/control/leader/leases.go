@@ -96,7 +96,7 @@ func (l Leases) grant(r placement.Renewal) *v1.RenewResponse {
 
 func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
-		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address, Zone: m.Zone,
+		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address, Zone: m.Zone, Cordon: m.Cordon,
 		Capacity: placement.Capacity{
 			Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway,
 			Fault: m.Fault, Stalled: time.Duration(m.StalledMs) * time.Millisecond, Leaving: m.Leaving, Version: version.Of(m.Version),

@@ -156,6 +156,8 @@ type Renewal struct {
 	Features string
 	// ClusterVersion is the highest [Scheduler.Version] that the worker has been told of.
 	ClusterVersion version.Version
+	// Cordon is the last [Scheduler.CordonOf] that the worker has heard.
+	Cordon uint64
 	// Calm is for how long before Report the worker has had this lease, and lost no instance.
 	Calm time.Duration
 	// Restarting says that the worker takes no calls, as its process is ending or has yet to find the actors of the last.
@@ -250,6 +252,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		n.graceEnds = max(n.graceEnds, now)
 	}
 	was := n.NodeRecord
+	if unrecorded := n.Address == "" && n.Cordon == 0; unrecorded && r.Cordon > 1 && !n.Leaving { // Its cordon was lost with the index.
+		n.Cordoned, n.Cordon = true, r.Cordon
+	}
 	if n.Address, n.Zone = r.Address, r.Zone; r.Report != nil {
 		n.features, n.Processor = r.Features, s.processorOf(r.Features)
 		if n.usual = r.Features; s.usual != nil {

@@ -251,7 +251,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	health := w.health.Load()
 	req.Fault, req.StalledMs = health.fault, health.stalled.Milliseconds()
 	w.mu.Lock()
-	cordon := w.lives.node.Cordon()
+	req.Cordon = w.lives.node.Cordon()
 	if (w.known != w.version || w.lives.node.Keeps()) && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()
 		req.CalmMs = time.Since(w.calm.since).Milliseconds()
@@ -274,7 +274,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
-	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(cordon, res.Msg.Cordon) })
+	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(req.Cordon, res.Msg.Cordon) })
 	if kept := req.Report.GetKept(); res.Msg.Keeps && len(kept) > 0 {
 		w.lives.vouched(a, kept)
 	}
