@@ -67,6 +67,9 @@ type fakeHost struct {
 	large sync.RWMutex
 	// beforeCheckpoint, if set, is called before the next checkpoint that is asked for.
 	beforeCheckpoint atomic.Pointer[func()]
+	// beforeResize is the same for a change of limits, and surplus is what its instances hold beyond theirs.
+	beforeResize atomic.Pointer[func()]
+	surplus      atomic.Int64
 	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
 	loading, detaching sync.Mutex
 	// recoveryTime is how long its next worker takes to find the instances.
@@ -265,7 +268,7 @@ func (in *fakeInstance) Status() actor.Status {
 	started, _ := in.started.Load().(time.Time)
 	return actor.Status{
 		Waiting: in.host.fetching.Load(), Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt,
-		RestoredFrom: in.plan.From.Generation, Memory: 1 << 20, Started: started,
+		RestoredFrom: in.plan.From.Generation, Memory: 1 << 20, Started: started, Surplus: in.host.surplus.Load(),
 	}
 }
 
@@ -465,7 +468,12 @@ func newServer(ctx context.Context, h http.Handler) *portServer {
 
 func (in *fakeInstance) Now() actor.Moment { return 0 }
 
-func (in *fakeInstance) Resize(context.Context) error { return nil }
+func (in *fakeInstance) Resize(context.Context) error {
+	if wait := in.host.beforeResize.Swap(nil); wait != nil {
+		(*wait)()
+	}
+	return nil
+}
 
 // TryProgram finds no fault, so that a restart with the command "missing" has to be undone.
 func (in *fakeInstance) TryProgram(context.Context, []string) error { return nil }

@@ -2502,7 +2502,9 @@ func (x *ResizeRequest) GetId() string {
 }
 
 type ResizeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The instance holds too much for its new limit on memory, and keeps a higher one.
+	Outgrown      bool `protobuf:"varint,1,opt,name=outgrown,proto3" json:"outgrown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2537,13 @@ func (x *ResizeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResizeResponse.ProtoReflect.Descriptor instead.
 func (*ResizeResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ResizeResponse) GetOutgrown() bool {
+	if x != nil {
+		return x.Outgrown
+	}
+	return false
 }
 
 type DozeRequest struct {
@@ -3334,8 +3343,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\timpatient\x18\x05 \x01(\bR\timpatient\x12\x1a\n" +
 	"\battached\x18\x06 \x01(\bR\battached\"\x1f\n" +
 	"\rResizeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x10\n" +
-	"\x0eResizeResponse\"\\\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\",\n" +
+	"\x0eResizeResponse\x12\x1a\n" +
+	"\boutgrown\x18\x01 \x01(\bR\boutgrown\"\\\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\x12\x19\n" +

@@ -195,6 +195,8 @@ type actor struct {
 	// unread says that the last read of its head went unanswered, and exitCode is from the last that found an exit.
 	unread   bool
 	exitCode *int
+	// withheld is as in [View].
+	withheld int64
 	// failedRestart is the failure that has ended its last restart in this term.
 	failedRestart Result
 	// awaitsUntil is when a new actor stops waiting for a worker that is away.

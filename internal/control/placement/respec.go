@@ -31,3 +31,10 @@ func (s *Scheduler) Respec(id string, changed spec.Actor) {
 	s.save(a)
 	s.touch(a)
 }
+
+// Withhold adds to an actor's [View.Withheld], or takes from it.
+func (s *Scheduler) Withhold(id string, bytes int64) {
+	if a := s.actors[id]; a != nil {
+		a.withheld += bytes
+	}
+}

@@ -47,6 +47,8 @@ type View struct {
 	Unread bool
 	// ExitCode is that of the last exit that this term has read.
 	ExitCode *int
+	// Withheld is the memory that updates under way have taken from its limit, and that its instance may still hold.
+	Withheld int64
 	// FailedRestart is why the restart of RollbackID has failed, if that happened in this term.
 	FailedRestart Result
 }
@@ -80,7 +82,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	v := View{
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
-		Unread: a.unread, ExitCode: a.exitCode, FailedRestart: a.failedRestart,
+		Unread: a.unread, Withheld: a.withheld, ExitCode: a.exitCode, FailedRestart: a.failedRestart,
 		Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
 	}
 	t := s.tally(a)

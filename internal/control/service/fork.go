@@ -51,11 +51,9 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 				return err
 			}
 		}
-		if req.MemoryBytes != 0 || req.Generation != 0 {
-			h, err := svc.term.Heads.Get(ctx, parent.ID)
-			if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
-				return err
-			}
+		h, err := svc.term.Heads.Get(ctx, parent.ID)
+		if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
+			return err
 		}
 		// Forks that raced for their parent's head would each swap it many times.
 		end, err := svc.term.Heads.Take(ctx, parent.ID)

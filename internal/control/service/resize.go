@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/quota"
@@ -67,22 +69,48 @@ func admitGrowth(s leader.State, limit quota.Amounts, name string, growth int64)
 	return overQuota(limit.Check(quota.Amounts{Memory: use.Memory + growth}))
 }
 
-// resize returns once no instance runs, or will begin to, with other limits than its head has.
-func (svc updateService) resize(ctx context.Context, id string) error {
+// settledOrWaiting is [leader.Settled], and also takes an actor that runs nowhere and fails to start: it may be waiting for other limits.
+func settledOrWaiting(v placement.View) (bool, error) {
+	done, err := leader.Settled(v)
+	return done || v.State == placement.StatePending && v.Holder == "" && v.Failures > 1 && !v.Unread, err
+}
+
+// finishResize applies the limits that an update has stored. An actor that has outgrown a lower one since its checkpoint gets its old one back.
+func (svc updateService) finishResize(ctx context.Context, u *update) error {
+	outgrown, err := svc.resize(ctx, u.id)
+	v, _ := svc.term.Actor(u.id)
+	if err != nil || !outgrown || u.lowered == 0 || v.Spec.Memory != u.req.MemoryBytes {
+		return err
+	}
+	back := &update{term: u.term, repo: u.repo, id: u.id, by: feed.Itself, req: &v1.UpdateRequest{MemoryBytes: v.Spec.Memory + u.lowered}}
+	svc.term.Read(func(leader.State) { back.Attempt = u.PartLocked("back") })
+	if err = back.run(ctx); err == nil {
+		_, err = svc.resize(ctx, u.id)
+	}
+	return cmp.Or(err, rpc.Errorf(connect.CodeFailedPrecondition,
+		"%s has just grown, and does not fit in %d MiB of memory: it keeps its limit, and any other change stands", v.Spec.Name, v.Spec.Memory>>20))
+}
+
+// resizeTimeout bounds one call of a worker, whose disk may hang for longer than it keeps the actor.
+const resizeTimeout = 10 * time.Second
+
+// resize returns once no instance runs, or will begin to, with other limits than its head has, unless it has outgrown them.
+func (svc updateService) resize(ctx context.Context, id string) (outgrown bool, _ error) {
 	var retries request.Retrier
 	for {
-		v, err := svc.term.Watch(ctx, id, func(v placement.View) (bool, error) {
-			done, err := leader.Settled(v)
-			return done || v.State == placement.StatePending && v.Holder == "" && v.Failures > 1, err // It may be waiting for this.
-		})
+		v, err := svc.term.Watch(ctx, id, settledOrWaiting)
 		if err != nil || v.State != placement.StateRunning {
-			return err
+			return false, err
 		}
-		if _, err = svc.checkpoints.clients.Worker(v.Address).Resize(ctx, connect.NewRequest(&v1.ResizeRequest{Id: id})); err == nil {
-			return nil
+		call, cancel := context.WithCancel(ctx)
+		limit := time.AfterFunc(resizeTimeout, cancel) // A deadline would reach the worker, whose answer would then be final.
+		res, err := svc.checkpoints.clients.Worker(v.Address).Resize(call, connect.NewRequest(&v1.ResizeRequest{Id: id}))
+		limit.Stop()
+		if cancel(); err == nil {
+			return res.Msg.Outgrown, nil
 		}
 		if err := retries.After(ctx, err); err != nil {
-			return err
+			return false, err
 		}
 	}
 }

@@ -49,6 +49,7 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 			err = svc.saveForSharing(ctx, id)
 		}
 		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg, by: caller.Name(ctx)}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil
+		defer t.Update(func(tx leader.Tx) { tx.Withhold(id, -u.lowered) })
 		if err == nil && resizes {
 			err = svc.prepareResize(ctx, u)
 		}
@@ -56,7 +57,7 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 			err = u.run(ctx)
 		}
 		if err == nil && resizes {
-			err = svc.resize(ctx, id)
+			err = svc.finishResize(ctx, u)
 		}
 		if err != nil {
 			return nil, err
@@ -82,11 +83,14 @@ func (svc updateService) prepareResize(ctx context.Context, u *update) error {
 	quotas, err := svc.checkpoints.quotas.all(ctx)
 	u.quota = quotas[cmp.Or(spec.Tenant(v.Spec.Name), spec.DefaultTenant)]
 	err = cmp.Or(err, checkControls(svc.term, "a change of limits"))
-	if wanted := u.req.MemoryBytes; err == nil && v.State == placement.StateRunning && wanted >= spec.MinMemory && wanted < v.Spec.Memory {
-		err = svc.saveNow(ctx, u.id)
-		if connect.CodeOf(err) == connect.CodeAborted { // It has gone back to what its head says.
-			return nil
-		}
+	if wanted := u.req.MemoryBytes; err != nil || wanted < spec.MinMemory || wanted >= v.Spec.Memory {
+		return err
+	}
+	if v, err = svc.term.Watch(ctx, u.id, settledOrWaiting); err != nil || v.State != placement.StateRunning {
+		return err
+	}
+	if err = svc.saveNow(ctx, u.id); connect.CodeOf(err) == connect.CodeAborted { // It has gone back to what its head says.
+		return nil
 	}
 	return err
 }
@@ -117,6 +121,8 @@ type update struct {
 	quota  quota.Amounts
 	// expires is the end of the new lifetime.
 	expires time.Time
+	// lowered is the memory that this attempt has taken from the limit. It counts against the quota until the attempt ends.
+	lowered int64
 }
 
 // run changes the head and then the index. Changes of one actor, and its expiry, take turns.
@@ -205,6 +211,9 @@ func (u *update) store(seen heads.Head) error {
 		t.Update(func(tx leader.Tx) {
 			mark.Stored = true
 			u.ReplaceMarkLocked(mark)
+			v, _ := tx.Actor(u.id)
+			u.lowered = max(0, v.Spec.Memory-h.Spec.Memory)
+			tx.Withhold(u.id, u.lowered)
 			tx.Respec(u.id, h.Spec)
 			tx.Note(u.id, feed.Update, u.by)
 		})

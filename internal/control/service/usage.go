@@ -48,7 +48,7 @@ type sized struct {
 // countActors counts a tenant's actors and their limits on memory, and returns their IDs.
 func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string) {
 	for v := range s.Actors(tenant, "", false) {
-		use.Actors, use.Memory, ids = use.Actors+1, use.Memory+v.Spec.Memory+v.Growth+v.Extra, append(ids, v.ID)
+		use.Actors, use.Memory, ids = use.Actors+1, use.Memory+v.Spec.Memory+v.Growth+v.Extra+v.Withheld, append(ids, v.ID)
 	}
 	return use, ids
 }

@@ -29,6 +29,7 @@ func (in *parts) confine() error {
 		Written: in.record.Started.IsZero(), Boot: time.Now().Add(-uptime),
 		Terminals: func() (*os.File, error) { return in.sandbox.Open("/dev/pts", os.O_RDONLY|unix.O_DIRECTORY) },
 	})
+	in.sizing.memory.Store(limits.Memory)
 	in.sizing.mu.Lock()
 	defer in.sizing.mu.Unlock()
 	if in.sizing.member, in.sizing.wanted = member, limits; err != nil || limits.CPUs == 0 {

@@ -122,9 +122,10 @@ type Status struct {
 	Memory, Staged int64
 	// Cached is the part of Memory that no restore has to load: the kernel's caches, of files above all.
 	Cached int64
-	// Extra is what restores have added to its limit on memory.
-	Extra   int64
-	CPUTime time.Duration
+	// Extra is what it has beyond its spec's limit on memory: what restores have added, and Surplus,
+	// by which it had outgrown a lower limit before that could apply.
+	Extra, Surplus int64
+	CPUTime        time.Duration
 	// Disk is the bytes that its files take of the worker's disk, or will.
 	Disk int64
 	// Fetching says that some of its files are still only in the store.
@@ -173,7 +174,8 @@ func (in *parts) readStatus() Status {
 		// Figures that cannot be read, as the instance ends, stay zero.
 		s.Memory, _ = in.sandbox.Cgroup().MemoryUsage()
 		if r, err := in.sandbox.Cgroup().Resident(); err == nil {
-			s.Cached, s.Extra = max(0, s.Memory-r.Private-r.Shared), r.Extra
+			s.Surplus = in.sizing.surplus(r)
+			s.Cached, s.Extra = max(0, s.Memory-r.Private-r.Shared), r.Extra+s.Surplus
 		}
 		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
 		s.Staged, _ = in.stage.Usage()

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/share"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -21,11 +23,22 @@ const limitsFile = "limits.json"
 type sizing struct {
 	// reading is held from a read of the head until its limits apply, so that no older ones follow.
 	reading sync.Mutex
+	// memory is wanted.Memory, for those who must not wait for the disk.
+	memory atomic.Int64
 
 	mu       sync.Mutex // guards the rest; taken after reading
 	member   *share.Member
 	wanted   share.Limits
 	outbound *spec.Outbound
+}
+
+// surplus returns how much of its present limit an instance needs beyond the wanted one.
+func (s *sizing) surplus(r cgroup.Resident) int64 {
+	wanted := s.memory.Load()
+	if wanted == 0 { // It has yet to be confined.
+		return 0
+	}
+	return max(0, min(r.Limit, spec.MemoryFor(r.Private+r.Shared))-r.Extra-wanted)
 }
 
 func limitsOf(a spec.Actor) share.Limits { return share.Limits{Memory: a.Memory, CPUs: a.CPUs} }
@@ -68,6 +81,7 @@ func (in *parts) resize(a spec.Actor) error {
 		return err
 	}
 	s.wanted = l
+	s.memory.Store(l.Memory)
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (w actorService) Resize(ctx context.Context, req *connect.Request[v1.Resize
 	if err := r.Resize(ctx); err != nil {
 		return nil, r.explain(connect.CodeUnavailable, fmt.Errorf("change its limits: %w", err))
 	}
-	return connect.NewResponse(&v1.ResizeResponse{}), nil
+	return connect.NewResponse(&v1.ResizeResponse{Outgrown: r.Status().Surplus > 0}), nil
 }
 
 // Logs implements the API.
