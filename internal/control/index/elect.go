@@ -113,10 +113,12 @@ func (db *DB) awaitHeadless(ctx context.Context) error {
 
 // awaitChange returns when the leader's key changes after revision.
 func (db *DB) awaitChange(ctx context.Context, revision int64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	res := <-db.etcd.Watch(clientv3.WithRequireLeader(ctx), leaderKey, clientv3.WithRev(revision+1))
-	return res.Err()
+	return db.onLedMember(func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		res := <-db.etcd.Watch(clientv3.WithRequireLeader(ctx), leaderKey, clientv3.WithRev(revision+1))
+		return res.Err()
+	})
 }
 
 // stand tries to become the leader, and if it does, leads until it no longer can.

@@ -22,6 +22,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -34,7 +35,10 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 		if err != nil {
 			return nil, fmt.Errorf("etcd credentials: %w", err)
 		}
-		db.etcd, err = clientv3.New(clientv3.Config{Endpoints: db.config.Etcd.Endpoints, TLS: tls, DialKeepAliveTime: 10 * time.Second})
+		db.etcd, err = clientv3.New(clientv3.Config{
+			Endpoints: db.config.Etcd.Endpoints, TLS: tls, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: etcdTimeout,
+			DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(db.requireLeader)},
+		})
 		if err == nil {
 			group.Go(func() error { db.maintainEtcd(ctx); return nil })
 		}
