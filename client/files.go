@@ -21,6 +21,9 @@ type Files struct {
 	Durable bool
 	// User is as whom to act, if not as the actor's own user.
 	User string
+	// InPlace has a write keep a file's inode, so that who has it open or linked sees the new contents. It is off
+	// because a reader can then see a mixture. Turn it on for programs that follow the file. See journal/bugs/e2b-commands.md.
+	InPlace bool
 
 	client *Client
 	api    stetv1connect.FileServiceClient
@@ -29,7 +32,7 @@ type Files struct {
 
 // Files returns an actor's files, with Durable set.
 func (c *Client) Files(actor string) Files {
-	return Files{true, "", c, stetv1connect.NewFileServiceClient(c.controllers, rpc.ControllersURL), actor}
+	return Files{true, "", false, c, stetv1connect.NewFileServiceClient(c.controllers, rpc.ControllersURL), actor}
 }
 
 func (f Files) request(path, to string) *v1.FileRequest {
@@ -41,6 +44,9 @@ func (f Files) content(path string, metadata map[string]string) string {
 	query := url.Values{"name": {f.actor}, "path": {path}, "request_id": {id}, "durable": {strconv.FormatBool(f.Durable)}}
 	if f.User != "" {
 		query.Set("user", f.User)
+	}
+	if f.InPlace {
+		query.Set("in_place", "")
 	}
 	for key, value := range metadata {
 		query.Add("metadata", key+"="+value)

@@ -71,6 +71,10 @@ func testCommands(_ *localtest.Cluster, u user) {
 	u.want("POST /process.Process/SendSignal", fmt.Sprintf(`{"process":{"pid":%d},"signal":"SIGNAL_SIGKILL"}`, server.pid), 200, "")
 	server.want("exit status 0")
 
+	u.start("echo a longer one >inbox; ln inbox link").want("exit status 0")
+	u.want("POST /files?path=inbox", "new ", 200, "")
+	u.start("cat link; ls -A").want("new inbox\nlink\nexit status 0")
+
 	brief := u
 	brief.header = map[string]string{"Connect-Timeout-Ms": "15000"}
 	open(u, "Connect", &pb.Selection{Process: &pb.Selector{Pid: brief.start("sleep 1d; echo paid").pid}}).want("exit status 137")

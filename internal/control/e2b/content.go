@@ -74,15 +74,17 @@ func (b sandbox) writeFile(ctx context.Context, p string, contents io.Reader, me
 	if err != nil {
 		return invalid("the contents are cut off: %v", err)
 	}
+	asUser, asRoot := b.filesOf(b.user), b.files()
+	asUser.InPlace, asRoot.InPlace = true, true
 	if len(head) < small {
-		if err := b.filesOf(b.user).Upload(ctx, p, bytes.NewReader(head), metadata); !isDenied(err) {
+		if err := asUser.Upload(ctx, p, bytes.NewReader(head), metadata); !isDenied(err) {
 			return err
 		}
 	}
 	if err := b.script(ctx, giveDirs, b.user, path.Dir(p)); err != nil {
 		return err
 	}
-	if err := b.files().Upload(ctx, p, io.MultiReader(bytes.NewReader(head), contents), metadata); err != nil {
+	if err := asRoot.Upload(ctx, p, io.MultiReader(bytes.NewReader(head), contents), metadata); err != nil {
 		return err
 	}
 	return b.script(ctx, giveFile, b.user, p)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 	"syscall"
 	"time"
@@ -73,9 +74,9 @@ func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequ
 		if err != nil {
 			return rpc.Errorf(connect.CodeInvalidArgument, "the body is not in gzip format: %w", err)
 		}
-		return f.write(ctx, req, r.URL.Query()["metadata"], body)
+		return f.write(ctx, req, r.URL.Query(), body)
 	default:
-		return f.write(ctx, req, r.URL.Query()["metadata"], r.Body)
+		return f.write(ctx, req, r.URL.Query(), r.Body)
 	}
 }
 
@@ -100,9 +101,12 @@ func (f files) read(ctx context.Context, req *v1.FileRequest, w io.Writer) error
 }
 
 // write serves one attempt. It joins the command of an earlier one, unless that was called off.
-func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string, body io.Reader) (err error) {
-	if req.To, err = fileop.Attributes(metadata); err != nil {
+func (f files) write(ctx context.Context, req *v1.FileRequest, query url.Values, body io.Reader) (err error) {
+	if req.To, err = fileop.Attributes(query["metadata"]); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if query.Has("in_place") {
+		req.To = fileop.InPlace + req.To
 	}
 	s, err := f.call(fileop.Write, req)
 	if err != nil {

@@ -57,6 +57,9 @@ func (op Op) NeedsDir() bool {
 	return relative(op.Path) || op.Kind == Rename && relative(op.Arg)
 }
 
+// InPlace, before the argument of a Write, has it keep the inode of a file that exists.
+const InPlace = program.InPlace
+
 // ExitCalledOff ends a Write that has changed nothing.
 const ExitCalledOff = program.ExitCalledOff
 

@@ -69,14 +69,14 @@ func (f *filling) create(beside string, mode uint32) (int, error) {
 	}
 }
 
-// end gives the file its name unless the filling has failed, and otherwise removes it. It returns only if the write was not called off, and then it no longer can be.
-func (f *filling) end(name string, err error) error {
+// end has deliver put the file in its place unless the filling has failed, and otherwise removes it. It returns only if the write was not called off, and then it no longer can be.
+func (f *filling) end(deliver func() error, err error) error {
 	f.mu.Lock()
 	if signal.Stop(f.missed); len(f.missed) > 0 { // Stop waits for those that are on their way.
 		f.callOffLocked()
 	}
 	if err == nil {
-		err = syscall.Rename(f.path, name)
+		err = deliver()
 	}
 	if err != nil {
 		_ = syscall.Unlink(f.path) // The first failure says more.
@@ -88,7 +88,10 @@ func (f *filling) end(name string, err error) error {
 }
 
 func write(path, attributes string) error {
-	f := newFilling()
+	f, inPlace := newFilling(), hasPrefix(attributes, InPlace)
+	if inPlace {
+		attributes = attributes[len(InPlace):]
+	}
 	path, err := follow(path)
 	if err != nil {
 		return err
@@ -111,7 +114,12 @@ func write(path, attributes string) error {
 	if err != nil {
 		return err
 	}
-	return f.end(path, fill(fd, path, attributes, old))
+	return f.end(func() error {
+		if inPlace && overwrite(path, f.path, attributes) {
+			return syscall.Unlink(f.path)
+		}
+		return syscall.Rename(f.path, path)
+	}, fill(fd, path, attributes, old))
 }
 
 // fill makes fd all that the file at path is to be, and closes it. First is what was there at the start, if anything.
