@@ -47,6 +47,8 @@ type idleness struct {
 	// wakeable says that the leader can wake the actor for a timer.
 	wakeable atomic.Bool
 	timers   serverTimers
+	// asked is the time to wake that the leader was last told, or zero for none. Mu guards it.
+	asked time.Time
 }
 
 // observe reports whether, by s, the actor has been idle for at least d.
@@ -61,6 +63,22 @@ func (i *idleness) observe(now time.Time, s sign, d time.Duration) bool {
 		return false
 	}
 	return idle >= d
+}
+
+// ask notes that the leader is told to wake the actor after so long, or with 0 never.
+func (i *idleness) ask(now time.Time, wake time.Duration) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.asked = (time.Time{}); wake != 0 {
+		i.asked = now.Add(wake)
+	}
+}
+
+// wakesInTime reports whether what the leader was told will do for an actor that now has to be woken after so long.
+func (i *idleness) wakesInTime(now time.Time, wake time.Duration) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return wake == 0 || !i.asked.IsZero() && i.asked.Before(now.Add(wake+wakeAhead/2))
 }
 
 // look reports whether the instance has been idle for long enough, and how soon it would have to be woken, or zero.
@@ -85,9 +103,10 @@ func (r *running) look() (wake time.Duration, idle bool) {
 	return wake, r.idleness.observe(now, s, after)
 }
 
+// idle reports whether the suspension that doze has asked for is still right. A job may have begun its wait since.
 func (r *running) idle() bool {
-	_, idle := r.look()
-	return idle
+	wake, idle := r.look()
+	return idle && r.idleness.wakesInTime(time.Now(), wake)
 }
 
 // doze asks the leader to suspend the instance whenever it has been idle for long enough.
@@ -98,6 +117,7 @@ func (w *worker) doze(r *running) {
 		r.idleness.wakeable.Store(w.cluster.Load() >= version.Controls)
 		wake, idle := r.look()
 		if wait = after / idleLooks; idle {
+			r.idleness.ask(time.Now(), wake)
 			req := &v1.DozeRequest{Id: r.ID(), WakeAfterMs: wake.Milliseconds(), QuietMs: r.idleness.timers.quietAt(time.Now().Add(wake)).Milliseconds()}
 			ctx, cancel := context.WithTimeout(w.ctx, transferTimeout(r.Status().Memory))
 			_, err := w.control.Doze(ctx, connect.NewRequest(req))

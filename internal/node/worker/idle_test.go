@@ -43,3 +43,16 @@ func TestAnActorIsIdleOnlyAWholeIdleTimeAfterItsLastDeed(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobThatBeginsWhileDozingCallsTheSleepOff(t *testing.T) {
+	for _, c := range []struct {
+		told, needed time.Duration
+		sleeps       bool
+	}{{0, 0, true}, {0, time.Minute, false}, {time.Hour, time.Minute, false}, {time.Minute, 51 * time.Second, true}, {time.Minute, 0, true}} {
+		var i idleness
+		now := time.Now()
+		if i.ask(now, c.told); i.wakesInTime(now.Add(9*time.Second), c.needed) != c.sleeps {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
