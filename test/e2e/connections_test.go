@@ -503,11 +503,22 @@ func awaitEcho(t *testing.T, conn net.Conn) {
 func TestAClosedSocketIsFlushedBeforeADrainReturns(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{"--direct", "--direct=false"} {
-		t.Run(flag, func(t *testing.T) { flushClosedSocket(t, localtest.Start(t, "--workers=2", flag)) })
+		t.Run(flag, func(t *testing.T) { flushClosedSocket(t, localtest.Start(t, "--workers=2", flag), func() {}) })
 	}
 }
 
-func flushClosedSocket(t *testing.T, c *localtest.Cluster) {
+func TestAClosedSocketIsFlushedThroughAMoveAndARestart(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--direct", "--lease=5s")
+	flushClosedSocket(t, c, func() {
+		c.Run("move", "a")
+		c.Run("fault", "restart", "worker-1")
+		c.AwaitReady()
+	})
+}
+
+// flushClosedSocket calls closed before the drain, while the far end has read nothing.
+func flushClosedSocket(t *testing.T, c *localtest.Cluster, closed func()) {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
 	defer l.Close()
 	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", `

@@ -18,7 +18,8 @@ import (
 
 const (
 	hostResolvConf = "/etc/resolv.conf"
-	queryTimeout   = 2 * time.Second
+	// queryTimeout is how long a server gets before the next is asked. The last gets as long as glibc would give it.
+	queryTimeout, lastTimeout = 2 * time.Second, 5 * time.Second
 	// WorkerQueries is a worker's bound for [ServeDNS].
 	WorkerQueries = 1024
 	// workerPort is where a worker answers. A query that is repeated goes where the first went, so the next worker must be there too.
@@ -175,8 +176,13 @@ func (r *Resolver) resolve(client, proto string, query *dns.Msg) *dns.Msg {
 
 func (r *Resolver) relay(proto string, query *dns.Msg) *dns.Msg {
 	reply := refusal(query, dns.RcodeServerFailure)
-	for _, server := range r.servers() {
-		if got, err := r.ask(proto, server, query); err == nil {
+	servers := r.servers()
+	for i, server := range servers {
+		timeout := queryTimeout
+		if i == len(servers)-1 {
+			timeout = lastTimeout
+		}
+		if got, err := r.ask(proto, server, query, timeout); err == nil {
 			if reply = got; got.Rcode != dns.RcodeServerFailure && got.Rcode != dns.RcodeRefused {
 				break
 			}
@@ -207,14 +213,17 @@ func (r *Resolver) servers() (list []netip.AddrPort) {
 	return list
 }
 
-func (r *Resolver) ask(proto string, server netip.AddrPort, query *dns.Msg) (*dns.Msg, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+func (r *Resolver) ask(proto string, server netip.AddrPort, query *dns.Msg, timeout time.Duration) (*dns.Msg, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	conn, err := DialFrom(ctx, r.from, proto, server)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	reply, _, err := new(dns.Client).ExchangeWithConnContext(ctx, query, &dns.Conn{Conn: conn})
+	reply, _, err := (&dns.Client{Timeout: timeout}).ExchangeWithConnContext(ctx, query, &dns.Conn{Conn: conn})
+	if err != nil && reply != nil && reply.Truncated && reply.Id == query.Id { // It may be cut within a record. The client asks again by TCP.
+		return &dns.Msg{MsgHdr: reply.MsgHdr, Question: query.Question}, nil
+	}
 	return reply, err
 }

@@ -32,6 +32,7 @@ const (
 	inbound   role = "inbound"   // a gateway, which calls this worker
 	outbound  role = "outbound"  // the egress node or worker that forwards it, which this one calls
 	forwarded role = "forwarded" // the actor's present worker, which calls this one
+	namespace role = "namespace" // nothing: it is the namespace of an instance that has left, whose closed sockets still send
 )
 
 // A record is all that is known of a connection, apart from its socket. It is the note of a

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -62,6 +63,9 @@ type keptLink struct {
 	conns       map[string]*forwardedConn
 	// closing lists the sockets that the actor had closed, and that have yet to send some bytes.
 	closing []netip.AddrPort
+	// netns is the namespace, or nil. While any of those is left, the holder has it under netnsKey.
+	netns    *os.File
+	netnsKey string
 	// abandoned says that those are not waited for.
 	abandoned bool
 }
@@ -104,12 +108,16 @@ func (n *Node) forward(s *Set, netns *os.File, direct []sockets.End, moved bool)
 		netns.Close()
 		return err
 	}
-	n.keepLocked(k, netns, longPatience)
+	if k.netns = netns; len(k.closing) > 0 {
+		k.netnsKey = cryptorand.Text()
+		n.holder.hold(k.netnsKey, record{Role: namespace, Actor: id, Epoch: epoch}.encode(), int(netns.Fd()))
+	}
+	n.keepLocked(k, longPatience)
 	return err
 }
 
-// recoverLinks carries on what the last worker forwarded.
-func (n *Node) recoverLinks(conns []*conn) {
+// recoverLinks carries on what the last worker forwarded. Namespaces are by their links' names.
+func (n *Node) recoverLinks(conns []*conn, namespaces map[string]held) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	found := map[string]*keptLink{}
@@ -126,13 +134,23 @@ func (n *Node) recoverLinks(conns []*conn) {
 			c.close(false)
 		}
 	}
+	for name, h := range namespaces {
+		netns := os.NewFile(uintptr(h.fd), name)
+		if k := found[name]; k != nil {
+			k.netns, k.netnsKey = netns, h.key()
+			k.closing, _ = network.Unsent(netns) // The next look logs a failure.
+		} else {
+			n.holder.drop(h.key())
+			netns.Close()
+		}
+	}
 	for _, k := range found {
-		n.keepLocked(k, nil, 2*patience) // The first lease is still to come.
+		n.keepLocked(k, 2*patience) // The first lease is still to come.
 	}
 }
 
-// keepLocked forwards a link's connections, and removes it once nothing needs it. Netns may be nil.
-func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
+// keepLocked forwards a link's connections, and removes it once nothing needs it.
+func (n *Node) keepLocked(k *keptLink, wait time.Duration) {
 	n.links[k.name] = k
 	var serving sync.WaitGroup
 	for _, c := range k.conns {
@@ -143,18 +161,20 @@ func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
 			n.ended(k, c, err)
 		})
 	}
-	closing := len(k.closing) > 0
+	closing := k.netnsKey != ""
 	n.watching.Go(func() {
-		defer netns.Close()
+		defer k.netns.Close()
 		for closing && timers.Sleep(n.ctx, flushStep) == nil {
-			closing = n.stillClosing(k, netns)
+			if closing = n.stillClosing(k); !closing {
+				n.holder.drop(k.netnsKey)
+			}
 		}
 		served, done := context.WithCancel(n.ctx)
 		go n.watchOrphans(served, k)
 		serving.Wait()
 		done()
 		n.mu.Lock()
-		unused := len(k.conns) == 0
+		unused := len(k.conns) == 0 && !closing
 		if unused {
 			delete(n.links, k.name)
 		}
@@ -190,8 +210,8 @@ func (n *Node) watchOrphans(ctx context.Context, k *keptLink) {
 }
 
 // stillClosing looks at the sockets that the actor had closed, and reports whether any is left.
-func (n *Node) stillClosing(k *keptLink, netns *os.File) bool {
-	now, err := network.Unsent(netns)
+func (n *Node) stillClosing(k *keptLink) bool {
+	now, err := network.Unsent(k.netns)
 	if err != nil {
 		slog.Warn("look for the closed sockets of a moved actor", "actor", k.actor, "error", err)
 	}

@@ -82,9 +82,13 @@ func Open(config Config) (_ *Node, err error) {
 	n.ctx, n.stop = context.WithCancelCause(tunnel.WithRoom(context.Background(), tunnel.FreeRoom))
 	n.egress = newEgressList(n.ctx, config.Egress, config.EgressTLS)
 	var forwarding []*conn
+	namespaces := map[string]held{}
 	for _, h := range found {
 		if r, err := decode(h.message[keySize:]); err == nil && r.Undone != nil {
 			n.pasts[instance{r.Actor, r.Epoch}] = past{r.Undone, h.key(), h.fd}
+			continue
+		} else if r.Role == namespace {
+			namespaces[keptName(r.Actor, r.Epoch)] = h
 			continue
 		}
 		switch c, err := n.recoverConn(h); {
@@ -98,7 +102,7 @@ func Open(config Config) (_ *Node, err error) {
 			n.unclaimed = append(n.unclaimed, c)
 		}
 	}
-	n.recoverLinks(forwarding)
+	n.recoverLinks(forwarding, namespaces)
 	if config.Network != nil {
 		config.Network.Intercept(n.intercepted)
 	}
