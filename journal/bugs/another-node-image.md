@@ -15,6 +15,7 @@ An actor that held a host directory never ran again where that had become a link
 
 - The volume decides where there is an overlay, and the host only what lies under it (`host/sandbox/systemdirs.go`). A directory that the actor made itself is never covered. Files that an earlier release left on a mount point join the upper layer, unless the restored processes may hold them.
 - An overlay fails a look-up that any layer refuses. So a closed host directory under one of the actor's gets a whiteout.
+- A directory that the actor has written in, if only a `__pycache__`, covers a link that the new host has in its place, so that the tool was gone. The mask now has a directory there, with a link to each name behind the host's (`host/sandbox/clashes.go`). A redirect would not do: an overlay refuses two directories on one.
 - A restore tries each use of a host directory with its flags, and makes a stand-in if one fails. That needs no new field, so earlier generations gain too.
 - The same mistake was in sandboxes: a bind whose source or place had changed failed the restore, or was dropped, and so did a Landlock rule. See `engine/mounts/host.go`. A mount now records the type of its root, in an optional field.
 
@@ -22,6 +23,6 @@ An actor that held a host directory never ran again where that had become a link
 
 **Cost.** Each start reads those directories of the upper layers that the host has too, 32 at a time. A cut reads one more field for each mount of a sandbox.
 
-**Left.** A host directory of mode 711 cannot be listed, so the actor's files in it are found only by name. Hiding it would take away the host's programs below it. A directory that the actor has written in covers a link that the new host has there.
+**Left.** A host directory of mode 711 cannot be listed, so the actor's files in it are found only by name. Hiding it would take away the host's programs below it.
 
-**Tests.** These failed without it: `TestOwnFilesShowWhateverBecomesOfASystemDirectory`, `TestANewSystemDirectoryCoversNoOwnFiles`, `TestFilesThatAnEarlierReleaseLeftUnderAnOverlayShow`, `TestStartsWithAnyModeOfTheRoot`, and 22 of the 30 in `TestTheNextHostHasAnotherDirectory`.
+**Tests.** These failed without it: `TestOwnFilesShowWhateverBecomesOfASystemDirectory`, `TestANewSystemDirectoryCoversNoOwnFiles`, `TestFilesThatAnEarlierReleaseLeftUnderAnOverlayShow`, `TestStartsWithAnyModeOfTheRoot`, `TestAWrittenDirectoryShowsWhatIsBehindTheHostsNewLink`, and 22 of the 30 in `TestTheNextHostHasAnotherDirectory`.

@@ -157,6 +157,9 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
+	if err := a.showLinked(dir, layer); err != nil {
+		return err
+	}
 	return filepath.WalkDir(layer, func(path string, e fs.DirEntry, err error) error {
 		var st unix.Stat_t
 		if err != nil || !e.IsDir() || unix.Stat(source+strings.TrimPrefix(path, layer), &st) != nil {

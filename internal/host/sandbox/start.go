@@ -82,6 +82,7 @@ type plan struct {
 	// LegacyDirs has its directory for each of [share.Controllers] that is of version 1.
 	LegacyDirs map[string]string
 	Origins    map[string]origins // by system directory
+	Linked     map[string]string  // as in [clashes]
 }
 
 // built is the builder's answer.
@@ -146,13 +147,14 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 	if err := Destroy(c.Dir); err != nil {
 		return nil, err
 	}
+	p := plan{Config: c}
 	if !c.Image {
 		if err := devnum.Hold(); err != nil {
 			return nil, err
 		}
-		c.Hide = slices.Concat(c.Hide, closedUnderWritten(c.Root))
+		found := findClashes(c.Root, c.Hide)
+		p.Hide, p.Linked = slices.Concat(c.Hide, found.closed), found.linked
 	}
-	p := plan{Config: c}
 	p.Devices.Numbering = renumber(c.Root, c.Devices.Numbering, c.HostInodes)
 	moved := p.Devices.Numbering != c.Devices.Numbering
 	var again []*recopy

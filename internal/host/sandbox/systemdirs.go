@@ -6,10 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -102,40 +99,3 @@ func hostSource(dir string, hide []string) string {
 
 // closed reports whether others may not enter a directory.
 func closed(mode fs.FileMode) bool { return mode&0o001 == 0 }
-
-// closedUnderWritten returns the host's closed directories that an overlay would merge with one of the upper layers in root.
-// They must be hidden: an overlay fails a look-up or listing that any of its layers refuses, the actor's own files included.
-func closedUnderWritten(root string) (paths []string) {
-	var mu sync.Mutex
-	var g errgroup.Group
-	g.SetLimit(32) // Each directory may have to come from the store.
-	var walk func(u upperLayer, dir, onHost string)
-	walk = func(u upperLayer, dir, onHost string) {
-		entries, _ := os.ReadDir(u.at(dir)) // Not every system directory has a layer.
-		for _, e := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() }) {
-			visit := func() error {
-				name := dir + "/" + e.Name()
-				merged := u.merged(name, onHost)
-				var st unix.Stat_t
-				switch {
-				case unix.Lstat(merged, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR:
-				case closed(fs.FileMode(st.Mode)):
-					mu.Lock()
-					defer mu.Unlock()
-					paths = append(paths, merged)
-				case st.Nlink != 2: // With two links it has no directory in it.
-					walk(u, name, merged)
-				}
-				return nil
-			}
-			if !g.TryGo(visit) {
-				_ = visit() // It cannot fail.
-			}
-		}
-	}
-	for _, dir := range systemDirs {
-		walk(upperOf(root, dir), dir, dir)
-	}
-	_ = g.Wait() // No visit fails.
-	return paths
-}

@@ -65,3 +65,18 @@ func TestStartsWithAnyModeOfTheRoot(t *testing.T) {
 	check(t, run(t, c, "chown 1000:1000 /; chmod 0 /", "").Close())
 	run(t, c, "stat -c '%a %u' /; ls /dev/null", "0 1000 /dev/null")
 }
+
+func TestAWrittenDirectoryShowsWhatIsBehindTheHostsNewLink(t *testing.T) {
+	t.Parallel()
+	top, err := os.MkdirTemp("/usr/lib", "stet-test-")
+	check(t, err, os.Chmod(top, 0o755))
+	t.Cleanup(func() { os.RemoveAll(top) })
+	c, tool := newConfig(t), top+"/tool"
+	c.Hide = []string{tool + "/secret"}
+	for _, name := range []string{"main", "lib/part", "secret"} {
+		put(t, tool+"/"+name, name+"\n", 0o644)
+	}
+	check(t, run(t, c, "echo mine >"+tool+"/lib/cache", "").Close())
+	check(t, os.Rename(tool, tool+"-2"), os.Symlink("tool-2", tool))
+	run(t, c, "cd "+tool+"; ls; cat main lib/*", "lib main main mine lib/part")
+}
