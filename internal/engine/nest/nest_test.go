@@ -66,7 +66,7 @@ func TestLostRights(t *testing.T) {
 		t.Skip(err)
 	}
 	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
-		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy")
+		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy", "unmapped_file_ids")
 }
 
 func TestFiles(t *testing.T) {

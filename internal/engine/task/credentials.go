@@ -110,12 +110,23 @@ func (c *Credentials) setIDs(s *script.Script, users *nest.Users, from *Credenti
 	if groups, _ := translateGroups(users.GIDs, c.Groups); !bytes.Equal(c.Groups, from.Groups) {
 		s.Add("groups", unix.SYS_SETGROUPS, len(groups)/4, groups)
 	}
-	uids, _ := translate(users.UIDs, from.UIDs, c.UIDs)
-	gids, _ := translate(users.GIDs, from.GIDs, c.GIDs)
-	s.Add("group ids", unix.SYS_SETRESGID, gids[0], gids[1], gids[2])
-	s.Add("group ids", unix.SYS_SETFSGID, gids[3])
-	s.Add("user ids", unix.SYS_SETRESUID, uids[0], uids[1], uids[2])
-	s.Add("user ids", unix.SYS_SETFSUID, uids[3])
+	set := func(label string, setAll, setFiles uintptr, m nest.IDMap, from, to [4]uint32) {
+		if stranded(m, to) { // Then mayBecome has found that they all stay.
+			return
+		}
+		ids, _ := translate(m, from, to)
+		s.Add(label, setAll, ids[realID], ids[effectiveID], ids[savedID])
+		s.Add(label, setFiles, ids[filesID])
+	}
+	set("group ids", unix.SYS_SETRESGID, unix.SYS_SETFSGID, users.GIDs, from.GIDs, c.GIDs)
+	set("user ids", unix.SYS_SETRESUID, unix.SYS_SETFSUID, users.UIDs, from.UIDs, c.UIDs)
+}
+
+// stranded reports whether the id for files would be lost for good under m to any change of the others,
+// or to an exec. Those make it the effective one, and no call can name an id that has no mapping.
+func stranded(m nest.IDMap, ids [4]uint32) bool {
+	_, mapped := m.Inner(ids[filesID])
+	return !mapped && ids[filesID] != ids[effectiveID]
 }
 
 func (c *Credentials) setCapabilities(s *script.Script, all uint64) {

@@ -58,6 +58,9 @@ func (tree *Tree) execInit(p *tracee.Process, pid pidns.ActorPID) error {
 // An id that has no mapping there cannot be taken again, so it stands in for those that have.
 func (c *Credentials) levelled(users *nest.Users) *Credentials {
 	level := func(ids [4]uint32, m nest.IDMap) [4]uint32 {
+		if stranded(m, ids) {
+			return ids
+		}
 		common := ids[effectiveID]
 		for _, i := range []int{realID, savedID, effectiveID} {
 			if _, mapped := m.Inner(ids[i]); !mapped {
@@ -94,9 +97,9 @@ var execKeepsAmbient = func() bool {
 }
 
 // execConfined is for a process that may have no proc, and has those ids among those users. It keeps its capabilities as ambient ones.
-// One that would lose them goes without. See journal/bugs/kernel-6-five-small-states.md.
+// One that would lose them, or an id, goes without. See journal/bugs/kernel-6-five-small-states.md.
 func execConfined(p *tracee.Process, args []string, ids *Credentials, users *nest.Users) error {
-	if ids.differs(realID) && !execKeepsAmbient() {
+	if ids.differs(realID) && !execKeepsAmbient() || stranded(users.UIDs, ids.UIDs) || stranded(users.GIDs, ids.GIDs) {
 		return nil
 	}
 	status, err := hostproc.ReadStatus(p.Pid)

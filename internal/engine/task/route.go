@@ -278,7 +278,7 @@ func translate(m nest.IDMap, from, to [4]uint32) (inner [4]uint32, ok bool) {
 			inner[i] = ^uint32(0)
 		}
 	}
-	return inner, true
+	return inner, from == to || !stranded(m, to)
 }
 
 func translateGroups(m nest.IDMap, groups []byte) (inner []byte, ok bool) {

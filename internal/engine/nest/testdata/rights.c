@@ -1,6 +1,7 @@
 // States that a process could not reach again with the rights or the settings that it has now.
 #include <mqueue.h>
 #include <pty.h>
+#include <sys/fsuid.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
 
@@ -190,6 +191,22 @@ static void late_listener(void) {
 	CHECK(!connect_to(&address));
 }
 
+static void unmapped_file_ids(void) {
+	int entered[2];
+	char path[32], map[32];
+	sprintf(path, "/proc/%d/uid_map", getpid()), sprintf(map, "0 %d 1", getuid());
+	CHECK(!pipe(entered));
+	pid_t mapper = fork();
+	if (!mapper) {
+		CHECK(read(entered[0], &(char){0}, 1) == 1);
+		put(path, map), _exit(0);
+	}
+	setfsuid(1000), setfsgid(1000);
+	CHECK(!prctl(PR_SET_DUMPABLE, 1) && !unshare(CLONE_NEWUSER) && write(entered[1], "x", 1) == 1);
+	await(mapper);
+	restore_twice();
+}
+
 static void idle_policy(void) {
 	CHECK(!setpriority(PRIO_PROCESS, 0, 19) && !sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}));
 	checkpoint();
@@ -201,5 +218,6 @@ int main(int argc, char **argv) {
 		{"read_only", read_only}, {"own_terminal", own_terminal}, {"ipc", ipc}, {"lease", lease}, {"client", client}, {"closed_root", closed_root},
 		{"loopback_down", loopback_down}, {"long_queue", long_queue}, {"rule_on_socket", rule_on_socket}, {"queues", queues}, {"orphan", orphan},
 		{"nested_orphan", nested_orphan}, {"owners", owners}, {"late_listener", late_listener}, {"idle_policy", idle_policy},
+		{"unmapped_file_ids", unmapped_file_ids},
 	}, argv);
 }
