@@ -7,6 +7,7 @@
 | No restore, if a bound file larger than the free memory had been replaced | It was copied into a tmpfs | It stays on the volume, and gets a name for the length of the restore | `replaced_mount` |
 | No restore of private pages over holes in a full tmpfs | Writing them filled the holes | The holes are punched again | `holes` |
 | No restore of an open list of a zombie's mounts | It was opened after the process had ended | It is opened before | `zombies_mounts` |
+| No restore of a mount whose path is over 4,095 bytes | It was opened in one call | It is opened in parts | `deep_mount` |
 | `ENOSPC` in room from `fallocate` | Only memfds kept that | A file whose `fallocend` is set is searched for such pages | `reserved` |
 | `ENOENT` from `linkat` of an `O_TMPFILE` file | It had had a name during the restore | Its content moves to a new such file, a MiB at a time | `linkable` |
 | `.stet-0 (deleted)` in `/proc/PID/exe` | Another file had its name | The two swap names before it is deleted | `replaced` |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -266,5 +267,14 @@ func openBelow(dir int, path string) (int, error) {
 }
 
 func openBelowFor(dir int, path string, flags uint64) (int, error) {
+	if len(path)+1 >= unix.PathMax { // A program got there by relative paths.
+		split := strings.LastIndexByte(path[:unix.PathMax/2], '/')
+		between, err := openBelow(dir, path[:split])
+		if err != nil {
+			return -1, err
+		}
+		defer unix.Close(between)
+		return openBelowFor(between, path[split:], flags)
+	}
 	return unix.Openat2(dir, "."+path, &unix.OpenHow{Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
 }

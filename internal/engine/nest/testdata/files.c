@@ -126,9 +126,30 @@ static void zombies_mounts(void) {
 	CHECK(read(list, bytes, 1) >= 0);
 }
 
+static void go_deep(void) {
+	char name[NAME_MAX + 1] = {0};
+	memset(name, 'x', NAME_MAX);
+	for (int i = 0; i < 20; i++) {
+		mkdir(name, 0755);
+		CHECK(!chdir(name));
+	}
+}
+
+static void deep_mount(void) {
+	enter(0, CLONE_NEWNS);
+	go_deep();
+	put("source", "source"), put("point", "");
+	bind_at("source", "point", 0);
+	CHECK(!chdir("/app"));
+	restore_twice();
+	go_deep();
+	CHECK(!strcmp(get("point"), "source"));
+}
+
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"replaced_mount", replaced_mount}, {"holes", holes}, {"reserved", reserved}, {"linkable", linkable}, {"replaced", replaced},
 		{"watched", watched}, {"linked_socket", linked_socket}, {"listed_socket", listed_socket}, {"zombies_mounts", zombies_mounts},
+		{"deep_mount", deep_mount},
 	}, argv);
 }
