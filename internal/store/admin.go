@@ -39,6 +39,8 @@ type Status struct {
 	Reason string `json:"reason,omitempty"`
 	// Warning says what needs attention, though the node may be ready.
 	Warning string `json:"warning,omitempty"`
+	// Splitting says that the node is ready but for its shards, which it cannot check until the groups have split.
+	Splitting bool `json:"splitting,omitempty"`
 	// Members maps the name of each node of the store to its peer address.
 	Members map[string]string `json:"members,omitempty"`
 }

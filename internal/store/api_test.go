@@ -190,3 +190,15 @@ func TestS3(t *testing.T) {
 	}
 	c.waitBlobs(0, c.all()...)
 }
+
+func TestAListingNamesNoKeyThatDoesNotExist(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(0, "a\x01b", nil)
+	client, in := c.sdk(0, "secret"), &s3.ListObjectsV2Input{Bucket: new("stet")}
+	wantCode(t, "InvalidArgument")(client.ListObjectsV2(t.Context(), in))
+	in.EncodingType = types.EncodingTypeUrl
+	if listed := must(client.ListObjectsV2(t.Context(), in)).Contents; len(listed) != 1 || *listed[0].Key != "a%01b" {
+		t.Errorf("the listing has %+v", listed)
+	}
+}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
+	"github.com/stet-run/stet/internal/store/blobdir"
 )
 
 // recoverWhole fails if a recovery through the last node deletes anything, and returns a way to end it.
@@ -99,4 +102,36 @@ func TestARecoveryFindsTheShardsThatMovedBehindItsSurvivorsBack(t *testing.T) {
 	}
 	c.waitWhole(erasure.Narrow)
 	c.expectAll()
+}
+
+func TestADeadNodeIsRemovedInMidSplit(t *testing.T) {
+	const dead = 9
+	c := startCoded(t, 10)
+	for i := range 24 { // With a condition, as that is never coded.
+		key := fmt.Sprint("copies", i)
+		c.objects[key] = content(i, blobdir.Small)
+		c.eventually("put "+key, func() error {
+			if _, err := c.client.Put(t.Context(), key, c.objects[key], blob.Condition{Absent: true}); !errors.Is(err, blob.ErrPrecondition) {
+				return err
+			}
+			return nil
+		})
+	}
+	c.waitReady()
+	copies := refusal{under: "/node/data/tmp/"} // So the split cannot end before the node dies.
+	c.each(func(i int) { copies.on(c.nodes[i]) })
+	c.beginSplit(4)
+	c.waitCount(&copies.count, 1)
+	c.shutDown(dead)
+	copies.over.Store(true)
+	c.eventually("wait only for the split", func() error {
+		s, err := c.status(0)
+		if err == nil && !s.Splitting {
+			err = fmt.Errorf("%s: %s", s.State, s.Reason)
+		}
+		return err
+	})
+	c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[dead].cfg.Name) })
+	c.waitReady()
+	c.expect(0, c.objects)
 }

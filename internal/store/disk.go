@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/store/budget"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/mend"
 )
 
 // The directories in a node's own.
@@ -24,17 +25,7 @@ const (
 	incomingDir = "incoming"
 )
 
-func openDB(cfg Config, disk vfs.FS, room *budget.Budget, fail func(error)) (*pebble.DB, error) {
-	dir := path.Join(cfg.Dir, metaDir)
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(blobdir.SyncDir(disk, cfg.Dir), blobdir.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
-		return nil, err
-	}
-	if err := removeOptions(disk, dir); err != nil {
-		return nil, err
-	}
+func dbOptions(cfg Config, disk vfs.FS, room *budget.Budget) *pebble.Options {
 	opts := &pebble.Options{
 		FS:                 room.FS(disk),
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -48,16 +39,33 @@ func openDB(cfg Config, disk vfs.FS, room *budget.Budget, fail func(error)) (*pe
 		// Each compaction of the newest tables rewrites this level, which must fit in a full disk's reserve.
 		LBaseMaxBytes: 16 << 20,
 		Logger:        groups.Logger{Log: cfg.Log},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fail(fmt.Errorf("%w: %s is damaged", member.ErrOutdated, info.Path))
-			},
-		},
 	}
 	for level := range opts.TargetFileSizes { // No compaction is smaller than the tables that it rewrites.
 		opts.TargetFileSizes[level] = 4 << 20
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return opts
+}
+
+// openDB tells fail of each damaged block that is read. Without fail, the database is known to be damaged, and is not compacted.
+func openDB(cfg Config, disk vfs.FS, room *budget.Budget, fail func(error)) (*pebble.DB, error) {
+	dir := path.Join(cfg.Dir, metaDir)
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(blobdir.SyncDir(disk, cfg.Dir), blobdir.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
+		return nil, err
+	}
+	if err := removeOptions(disk, dir); err != nil {
+		return nil, err
+	}
+	opts := dbOptions(cfg, disk, room)
+	opts.DisableAutomaticCompactions = fail == nil
+	opts.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		if fail != nil {
+			fail(fmt.Errorf("%w: %s", mend.ErrDamaged, info.Path))
+		}
+	}}
 	db, err := pebble.Open(dir, opts)
 	// Pebble does not count it as corruption when its manifest and its files disagree, or when the marker of its format is gone.
 	if err != nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/cork"
@@ -23,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/lag"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/mend"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/rebuild"
 	"github.com/stet-run/stet/internal/store/replicator"
@@ -43,6 +45,9 @@ type node struct {
 	registrar *member.Registrar
 	data      *data.Service
 	rebuild   *rebuild.Service
+	mend      mend.Service
+	// damaged says that a scrub has found damage in the metadata, and the run is about to end.
+	damaged atomic.Bool
 	// These are set before the node takes any call but hello and status.
 	disk   *trust.Disk
 	blobs  *blobdir.Dir
@@ -62,6 +67,7 @@ func newNode(local *member.Local, cfg Config, env environment) *node {
 	})
 	n.data = data.New(local, n.view, env.pace, cfg.Bucket)
 	n.registrar = member.NewRegistrar(n.view, n.data, env.awayAfter)
+	n.mend = mend.Service{Local: local, View: n.view}
 	n.rebuild = rebuild.New(local, n.view, n.registrar, n.data)
 	return n
 }
@@ -74,8 +80,17 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	n.local.Ctx, n.local.Fail = context.WithCancelCause(ctx)
 	defer n.local.Fail(nil)
 	metaFS := patientFS{env.fs, ctx, env.watch, cfg.Log}
-	if n.local.DB, err = openDB(cfg, metaFS, n.budget, n.local.Fail); err != nil {
-		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.local.Ctx)))
+	defer func() {
+		if cause := context.Cause(n.local.Ctx); errors.Is(cause, mend.ErrDamaged) {
+			err = cause // Whatever else has failed has met that damage.
+		}
+	}()
+	onDamage := n.local.Fail
+	if env.damaged {
+		onDamage = nil
+	}
+	if n.local.DB, err = openDB(cfg, metaFS, n.budget, onDamage); err != nil {
+		return fmt.Errorf("open %s: %w", cfg.Dir, err)
 	}
 	defer func() { err = errors.Join(err, n.local.DB.Close()) }()
 	if n.local.Self, err = member.BeginRun(n.local.DB, cfg.Name); err != nil {
@@ -86,6 +101,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	n.servers.Go(func() { lags.Run(n.local.Ctx) })
 	calls := newMux()
 	calls.Handle(member.HelloPath, storesOnly(peer.Handle(n.view.ServeHello)))
+	calls.Handle(mend.StatePath, storesOnly(peer.ServePieces(n.mend.ServeState)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	calls.Handle(peer.ChannelPath, storesOnly(peer.ServeChannel(rpc.Vet(cfg.Identity, n.view.NotingPeers(calls)))))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
@@ -103,6 +119,9 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	}
 	if err := n.view.FindStore(); err != nil {
 		return err
+	}
+	if env.damaged {
+		return n.mendMetadata(metaFS)
 	}
 	if err := n.assemble(metaFS); err != nil {
 		return err
@@ -136,9 +155,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	local.Mesh = peer.NewMesh(local.Ctx, peer.Config{
 		Client: local.Client, Store: n.view.Roster().Store, Node: local.Self.ID, Run: local.Self.Run,
 		Stamp: stamp.Load, Witness: n.disk.Witness(), Ping: n.view.Ping, Lag: local.Lag, Version: func() version.Version { return n.view.Roster().Format() },
-		Outdated: func(witness string) {
-			local.Fail(fmt.Errorf("%w: %s has seen it further on", member.ErrOutdated, witness))
-		},
+		Outdated: n.disk.Refuted,
 	})
 	n.shards = shards.New(shards.Config{Local: local, View: n.view, Registrar: n.registrar, Catalog: n.data, BlobDir: n.blobs, Pace: n.env.pace})
 	local.Host, err = groups.Open(local.Ctx, groups.Config{
@@ -193,6 +210,7 @@ func (n *node) start(calls *http.ServeMux) {
 	peers.Handle(data.AskPath, peer.Handle(n.data.ServeAsk))
 	calls.Handle(removePath, operators(peer.Handle(n.registrar.ServeRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
+	calls.Handle(trust.LeapPath, storesOnly(peer.Handle(n.disk.ServeLeap)))
 	calls.Handle(rebuild.ForcePath, storesOnly(peer.Handle(n.rebuild.ServeForce)))
 	calls.Handle(rebuild.LackingPath, storesOnly(peer.Handle(n.data.ServeLacking)))
 	calls.Handle(rebuild.HeldPath, storesOnly(peer.Handle(n.data.ServeHeld)))

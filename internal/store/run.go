@@ -4,7 +4,7 @@
 // catalog and groups) and, outside the log, its objects' data (replicator and blobdir). Any node
 // serves any request (s3 and data). Package roster decides who holds what, member spreads and
 // changes that, and peer connects the members. Package trust keeps old disks from voting,
-// and rebuild recovers groups that have lost most of theirs. This package joins them into a node.
+// mend repairs damaged metadata, and rebuild recovers groups that have lost most of theirs. This package joins them into a node.
 package store
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/mend"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -51,6 +52,8 @@ type environment struct {
 	maxIdle int
 	// uploadMemory bounds the bytes of uploads in progress.
 	uploadMemory int64
+	// damaged says that the last run has found damage in the metadata.
+	damaged bool
 	// opened, if not nil, is shown the node's blobs.
 	opened func(*blobdir.Dir)
 }
@@ -86,7 +89,10 @@ func run(ctx context.Context, cfg Config, env environment) error {
 	env.fs = env.watch.Wrap(env.fs)
 	go env.watch.Run(ctx)
 	for {
-		var err error
+		err := adoptMended(env.fs, cfg.Dir)
+		if err != nil {
+			return fmt.Errorf("open %s: %w", cfg.Dir, err)
+		}
 		ended := make(chan error, 1)
 		go func() { ended <- live(ctx, cfg, env) }()
 		select {
@@ -97,7 +103,13 @@ func run(ctx context.Context, cfg Config, env environment) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if !untrusted(err) {
+		switch env.damaged = errors.Is(err, mend.ErrDamaged); {
+		case env.damaged:
+			cfg.Log.Error("mending the metadata", "err", err)
+			continue
+		case errors.Is(err, errAgain) || errors.Is(err, trust.ErrRefuted):
+			continue
+		case !untrusted(err):
 			return err
 		}
 		cfg.Log.Error("setting the metadata aside and rejoining as a new member", "err", err)

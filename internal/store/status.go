@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/mend"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -32,6 +33,8 @@ func (n *node) status(ctx context.Context) Status {
 	var err error
 	if stall := n.view.Stall(n.local.Self.ID); stall >= member.StuckAfter {
 		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
+	} else if n.damaged.Load() {
+		err = mend.ErrDamaged
 	} else if err = cmp.Or(n.disk.CheckBars(), n.checkHistories()); err == nil {
 		err = n.registrar.Refresh(ctx)
 	}
@@ -54,7 +57,11 @@ func (n *node) status(ctx context.Context) Status {
 		s.State, s.Reason = Leaving, ""
 	default:
 		if err == nil {
-			err = cmp.Or(n.checkGroups(ctx, r), n.shards.Check())
+			err = n.checkGroups(ctx, r)
+		}
+		if err == nil {
+			err = n.shards.Check()
+			s.Splitting = err != nil && r.Splitting
 		}
 		if s.State, s.Reason = Ready, ""; err != nil {
 			s.State, s.Reason = CatchingUp, err.Error()
@@ -122,8 +129,12 @@ func (n *node) checkGroup(ctx context.Context, r *roster.Roster, group int) erro
 	return nil
 }
 
+// serveScrub reads the metadata first, as that names the blobs. If it is damaged, they wait for the next scrub.
 func (n *node) serveScrub(ctx context.Context, _ struct{}) (int, error) {
 	unlimited := rate.NewLimiter(rate.Inf, 0)
+	if damaged, err := n.scrubMetadata(ctx, unlimited); damaged > 0 || err != nil {
+		return damaged, err
+	}
 	copies, err := n.keeper.Scrub(ctx, unlimited)
 	if err != nil {
 		return copies, err

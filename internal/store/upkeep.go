@@ -8,6 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/replicator"
 )
 
 // often is a multiple of Raft's heartbeat, for which the process wakes anyway.
@@ -26,6 +27,7 @@ func (n *node) upkeep() {
 	wg.Go(n.disk.KeepContacts)
 	wg.Go(n.disk.KeepWitness)
 	wg.Go(n.disk.OutgrowDoubt)
+	wg.Go(func() { replicator.ScrubForever(n.local.Ctx, n.env.pace, n.local.Log, n.scrubMetadata) })
 	wg.Go(n.data.ReviewLosses)
 	wg.Go(func() { n.budget.Reclaim(n.local.Ctx, n.local.DB, n.local.Log) })
 	every(100*time.Millisecond, n.view.Bench)

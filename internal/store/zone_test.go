@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 )
 
 // The nodes learn their zones one restart at a time, and in the order that first put whole groups in one.
@@ -49,4 +53,32 @@ func TestALongDeadZoneIsRebuiltInTheOthersUntilItReturns(t *testing.T) {
 		c.waitBlobs(20, 2*zone, 2*zone+1)
 	}
 	c.expect(4, objects)
+}
+
+func TestAStripeThatWasPlannedBeforeAChangeOfZonesIsSpreadOut(t *testing.T) {
+	const late = 11
+	c := startCoded(t, 12, func(n *testNode) {
+		if n.env.pace.Orphan = time.Hour; n.cfg.Name == fmt.Sprint("store-", late) {
+			n.cfg.Zone = ""
+		}
+	})
+	var crowded *manualUpload
+	for n := 0; crowded == nil; n++ {
+		before := c.shardsOn(c.zone(2)...)
+		u := c.plan(erasure.Narrow, fmt.Sprint("pack", n), content(n, packSize)).send(erasure.Narrow.Shards())
+		if c.shardsOn(c.zone(2)...)-before > erasure.Narrow.PerZone() {
+			crowded = u
+		}
+	}
+	c.shutDown(late)
+	c.join(late)
+	c.waitReady()
+	c.waitReady() // Each leader has now looked at the new zones.
+	c.eventually("finish", func() error { return crowded.finish(0) })
+	c.eventually("move a shard", func() error {
+		if now := c.layoutOf(crowded.key).Nodes; len(now) == 0 || slices.Equal(now, crowded.layout.Nodes[:len(now)]) {
+			return errors.New("four are in one zone")
+		}
+		return nil
+	})
 }

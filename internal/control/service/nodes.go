@@ -48,6 +48,8 @@ type node struct {
 	private string
 	// issued is the Unix time of a store node's bundle, if it has told.
 	issued int64
+	// sound says that a store node is ready, or waits only for a split, which may itself wait for a dead node's removal.
+	sound bool
 }
 
 func (svc nodeService) nodes(ctx context.Context) ([]node, error) {
@@ -174,7 +176,8 @@ func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
 					ask(status.Members)
 					mu.Lock()
 					defer mu.Unlock()
-					if nodes[at].issued = status.Issued; status.State == store.Ready {
+					nodes[at].issued, nodes[at].sound = status.Issued, status.State == store.Ready || status.Splitting
+					if nodes[at].sound {
 						maps.Copy(members, status.Members)
 					}
 				}

@@ -96,9 +96,9 @@ func (svc nodeService) removeStore(ctx context.Context, name string) error {
 	}
 }
 
-// storeState returns the state of a store node, which is Left if the others no longer know it, and the address of another that is ready, if any.
+// storeState returns the state of a store node, which is Left if the others no longer know it, and the address of another that is sound, if any.
 func storeState(nodes []node, name string) (state store.State, witness string) {
-	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) }); i >= 0 {
+	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.sound }); i >= 0 {
 		state, witness = store.Left, nodes[i].private
 	}
 	if i := slices.IndexFunc(nodes, func(n node) bool { return n.Name == name }); i >= 0 {

@@ -168,7 +168,7 @@ func (s *Dir) create(name string, fill func(func([]byte) error) error, wrote fun
 // Read emits a span's frames as [Span.Verify] does.
 func (s *Dir) Read(group int, span *Span, emit func(frames []byte) error) error {
 	for _, l := range []*segmentLog{s.log, s.copies} {
-		if l.has(group, span.Blob) {
+		if l.hasWhole(group, span.Blob) || l.has(group, span.Blob) && !s.Has(group, span.Extent) {
 			return l.read(group, span, emit)
 		}
 	}
@@ -187,14 +187,18 @@ func (s *Span) verifyFile(f vfs.File, start int64, emit func(frames []byte) erro
 
 // Has reports whether the directory has a copy of e that is of the right length.
 func (s *Dir) Has(group int, e catalog.Extent) bool {
-	if s.log.has(group, e.Blob) || s.copies.has(group, e.Blob) {
+	if s.inSegments(group, e.Blob) {
 		return true
 	}
 	info, err := s.fs.Stat(s.file(group, e.Blob))
 	return err == nil && info.Size() == Framed(e.Size)
 }
 
-// List returns a group's blobs, each with the length of its frames.
+func (s *Dir) inSegments(group int, blob catalog.Ticket) bool {
+	return s.log.hasWhole(group, blob) || s.copies.hasWhole(group, blob)
+}
+
+// List returns a group's blobs, each with the length of its frames. One that is known to be torn is shorter than it should be.
 func (s *Dir) List(group int) (map[catalog.Ticket]int64, error) {
 	names, err := s.fs.List(s.group(group))
 	blobs, total := map[catalog.Ticket]int64{}, int64(0)
@@ -210,7 +214,11 @@ func (s *Dir) List(group int) (map[catalog.Ticket]int64, error) {
 	s.sizes[group].Store(total)
 	err = errors.Join(err, s.log.forgetLost(), s.copies.forgetLost())
 	for _, e := range append(s.log.list(group), s.copies.list(group)...) {
-		blobs[e.Blob] = Framed(e.Size)
+		if s.inSegments(group, e.Blob) {
+			blobs[e.Blob] = Framed(e.Size)
+		} else if blobs[e.Blob] == 0 {
+			blobs[e.Blob] = e.Size
+		}
 	}
 	return blobs, err
 }

@@ -98,7 +98,7 @@ func (l *segmentLog) empty(s *segment) error {
 	var batch []Record
 	var size int64
 	for i, e := range entries {
-		if at, indexed := l.find(int(e.group), e.Blob); at == s && indexed == e {
+		if at, indexed := l.find(int(e.group), e.Blob); at == s && indexed == e && !e.flawed { // A flawed one stays until it is repaired or deleted.
 			r := Record{Group: int(e.group), Extent: e.Extent, Bytes: make([]byte, s.room(e)), from: place{s, i}}
 			_, _ = f.ReadAt(r.Bytes, int64(e.offset)) // Blocks that cannot be read fail their checksums.
 			batch, size = append(batch, r), size+e.length()
@@ -135,6 +135,7 @@ func (l *segmentLog) forget(s *segment) {
 	for _, e := range s.entries {
 		if s.live > 0 && int(e.group) < len(l.index) && l.index[e.group][e.Blob].segment == s {
 			l.removeLocked(int(e.group), e.Blob)
+			l.vanished++
 		}
 	}
 }

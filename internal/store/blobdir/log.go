@@ -39,6 +39,7 @@ type segmentLog struct {
 	serial   uint64
 	size     int64 // of all segments
 	indexed  int64 // the part of that which the index names
+	vanished int   // counts the blobs whose files something else has deleted
 }
 
 // A place is where a blob lies.
@@ -109,12 +110,12 @@ func openLog(disk vfs.FS, dir string, groups int, paged bool) (*segmentLog, erro
 	if err := cmp.Or(loads.Wait(), SyncDir(disk, dir)); err != nil {
 		return nil, err
 	}
-	// Of two copies the later wins, since it may be the repair of the other. If it is not, a read or a scrub finds out.
+	// Of two copies the later wins unless it is flawed, since it may be the repair of the other. If it is not, a read or a scrub finds out.
 	slices.SortFunc(found, func(a, b *segment) int { return cmp.Compare(a.serial, b.serial) })
 	for _, s := range found {
 		l.segments[s], l.serial, l.size = true, s.serial, l.size+s.size-s.punched
 		for i, e := range s.entries {
-			if int(e.group) < groups {
+			if int(e.group) < groups && (!e.flawed || l.index[e.group][e.Blob] == place{}) {
 				s.live += s.room(e)
 				l.indexLocked(place{s, i})
 			}
@@ -161,9 +162,15 @@ func (l *segmentLog) find(group int, blob catalog.Ticket) (*segment, entry) {
 	return nil, entry{}
 }
 
+// has reports whether the log has a record of a blob, even a flawed one.
 func (l *segmentLog) has(group int, blob catalog.Ticket) bool {
 	in, _ := l.find(group, blob)
 	return in != nil
+}
+
+func (l *segmentLog) hasWhole(group int, blob catalog.Ticket) bool {
+	in, e := l.find(group, blob)
+	return in != nil && !e.flawed
 }
 
 // read is [Dir.Read] for this log alone.
@@ -240,7 +247,7 @@ func (l *segmentLog) write(a *appender, records []Record) (t *tail, first int, e
 	t, end = a.tail, a.tail.size
 	entries := make([]entry, len(records))
 	for i, r := range records {
-		entries[i] = entry{r.Extent, int32(r.Group), uint32(end)}
+		entries[i] = entry{r.Extent, int32(r.Group), uint32(end), false}
 		t.appendHeader(r.Bytes[:0], entries[i])
 		if err := t.writeAt(r.Bytes, end); err != nil {
 			l.seal(a)

@@ -57,6 +57,17 @@ func (s Shards) Read(bin int, span *Span, emit func(frames []byte) error) error 
 // Has reports whether the directory has a shard.
 func (s Shards) Has(bin int, blob catalog.Ticket) bool { return s.dir.shards.has(bin, blob) }
 
+// HasWhole is Has, but for a shard that was found torn or damaged at the start.
+func (s Shards) HasWhole(bin int, blob catalog.Ticket) bool { return s.dir.shards.hasWhole(bin, blob) }
+
+// Vanished counts the shards that were dropped because something else had deleted their files.
+func (s Shards) Vanished() int {
+	l := s.dir.shards
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.vanished
+}
+
 // List returns a bin's shards, without asking the disk.
 func (s Shards) List(bin int) []catalog.Extent { return s.dir.shards.list(bin) }
 
@@ -151,7 +162,7 @@ func (s *segment) wasPunched(f vfs.File, e entry) bool {
 	}
 	record := make([]byte, e.length())
 	n, _ := f.ReadAt(record, start)
-	return len(s.scan(record[:n])) == 0
+	return !slices.ContainsFunc(s.scan(record[:n]), func(e entry) bool { return !e.flawed })
 }
 
 // holes returns how many bytes of a file take no room.

@@ -53,6 +53,8 @@ type entry struct {
 	catalog.Extent
 	group  int32
 	offset uint32 // of its header
+	// flawed says that a scan found it torn or damaged. It counts as no copy, but its good blocks can be read.
+	flawed bool
 }
 
 func (e entry) length() int64 { return HeaderSize + Framed(e.Size) }
@@ -84,7 +86,7 @@ func (s *segment) parseHeader(p []byte, offset int64) (_ entry, ok bool) {
 		return entry{}, false
 	}
 	blob := catalog.Ticket{Node: roster.NodeID(le.Uint64(p[8:])), Run: le.Uint64(p[16:]), N: le.Uint64(p[24:])}
-	return entry{catalog.Extent{Blob: blob, Size: int64(le.Uint32(p[32:]))}, int32(le.Uint32(p[36:])), uint32(offset)}, true
+	return entry{catalog.Extent{Blob: blob, Size: int64(le.Uint32(p[32:]))}, int32(le.Uint32(p[36:])), uint32(offset), false}, true
 }
 
 func (s *segment) trailer(entries []entry) (p []byte) {
@@ -138,7 +140,7 @@ func (s *segment) readTrailer(f io.ReaderAt) (entries []entry) {
 	return entries
 }
 
-// scan returns the records that are whole, wherever they lie between torn or damaged ones.
+// scan returns the records whose headers are sound, wherever they lie.
 func (s *segment) scan(data []byte) (entries []entry) {
 	salt := le.AppendUint64(nil, s.salt)
 	for at := 0; ; {
@@ -148,8 +150,9 @@ func (s *segment) scan(data []byte) (entries []entry) {
 		}
 		at += skip
 		e, ok := s.parseHeader(data[at:], int64(at))
-		if end := at + int(e.length()); ok && end <= len(data) && Check(e.Blob, data[at+HeaderSize:end]) == nil {
-			entries, at = append(entries, e), at+int(e.length())
+		if end := at + int(e.length()); ok && end <= len(data) {
+			e.flawed = Check(e.Blob, data[at+HeaderSize:end]) != nil
+			entries, at = append(entries, e), end
 		} else {
 			at++
 		}

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,22 +56,29 @@ func (r *replica) sendSnapshot(m *raftpb.Message, v catalog.View, hold *hold) er
 	return r.host.cfg.Transport.Deliver(r.ctx, r.group, m, cut(v, hold))
 }
 
-// cut returns a state in pieces that end once they have reached pieceBytes.
+// cut returns a state in pieces, and counts them as sent.
 func cut(v catalog.View, hold *hold) Pieces {
 	return func(emit func([]byte) error) error {
+		return Records(v.Reader, []byte(v.Space))(func(piece []byte) error {
+			hold.sent.Add(int64(len(piece)))
+			return emit(piece)
+		})
+	}
+}
+
+// Records returns those under a prefix, in pieces that end once they have reached pieceBytes.
+func Records(r pebble.Reader, prefix []byte) Pieces {
+	return func(emit func([]byte) error) error {
 		var batch pebble.Batch
-		flush := func() error {
-			hold.sent.Add(int64(batch.Len()))
-			return emit(batch.Repr())
-		}
-		err := record.Scan(v.Reader, []byte(v.Space), func(key, value []byte) error {
+		flush := func() error { return emit(batch.Repr()) }
+		err := record.Scan(r, prefix, func(key, value []byte) error {
 			if batch.Len() >= pieceBytes {
 				if err := flush(); err != nil {
 					return err
 				}
 				batch.Reset()
 			}
-			return batch.Set(append([]byte(v.Space), key...), value, nil)
+			return batch.Set(slices.Concat(prefix, key), value, nil)
 		})
 		if err != nil {
 			return err

@@ -55,7 +55,7 @@ type Config struct {
 	// Lag returns how long goroutines have had to wait for a processor of late.
 	Lag func() time.Duration
 	// Outdated is told when a peer has proof that this node's disk has gone back in time.
-	Outdated func(witness string)
+	Outdated func(witness roster.Member)
 }
 
 // A Mesh is one node's links to all others. Goroutines may share it.
@@ -245,7 +245,7 @@ func (m *Mesh) send(l *link, req *http.Request, carry carrier) (io.ReadCloser, e
 	case http.StatusOK, http.StatusInternalServerError:
 		m.answered(l)
 	case http.StatusGone:
-		m.cfg.Outdated(l.to.Name)
+		m.cfg.Outdated(l.to)
 	}
 	if err := failure(resp); err != nil {
 		resp.Body.Close()

@@ -59,6 +59,39 @@ func (c *Client) roundTrip(req *http.Request) (*http.Response, error) {
 
 // Call makes a call and decodes its answer into reply, unless that is nil.
 func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) error {
+	return c.call(ctx, addr, path, args, func(body io.Reader) error { return decode(body, reply) })
+}
+
+// Fetch makes a call to [ServePieces], and passes each piece to take. It fails if the answer is cut short.
+func (c *Client) Fetch(ctx context.Context, addr, path string, args any, take func(piece []byte) error) error {
+	return c.call(ctx, addr, path, args, func(body io.Reader) error {
+		for {
+			var piece []byte
+			if err := readFrame(body, &piece); err != nil || len(piece) == 0 {
+				return err
+			}
+			if err := take(piece); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// ServePieces returns the handler of a call whose answer comes in pieces, none of them empty.
+func ServePieces[A any](serve func(args A, emit func(piece []byte) error) error) http.Handler {
+	return Stream(func(_ *http.Request, args A, w io.Writer) error {
+		emit := func(piece []byte) error {
+			_, err := w.Write(frame(piece))
+			return err
+		}
+		if err := serve(args, emit); err != nil {
+			return err
+		}
+		return emit(nil)
+	})
+}
+
+func (c *Client) call(ctx context.Context, addr, path string, args any, read func(body io.Reader) error) error {
 	req, err := newRequest(ctx, addr, path, bytes.NewReader(frame(args)))
 	if err != nil {
 		return err
@@ -71,7 +104,7 @@ func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) e
 	if err := failure(resp); err != nil {
 		return err
 	}
-	return decode(resp.Body, reply)
+	return read(resp.Body)
 }
 
 func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -34,11 +35,12 @@ func NewWitness(seen map[roster.NodeID]Sighting) *Witness {
 
 // Vouch notes a node's stamp. It returns false if this run of the node began with a lower
 // stamp than another had reached, which proves that its disk has lost promises.
+// A stamp that has leapt since proves instead that a recovery has given those up, and that this witness is the old one.
 func (w *Witness) Vouch(node roster.NodeID, began uint64, now Sighting) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	last := w.seen[node]
-	if now.Run != last.Run && began < last.Stamp {
+	if now.Run != last.Run && began < last.Stamp && !groups.Leapt(last.Stamp, now.Stamp) {
 		return false
 	}
 	if now.Stamp > last.Stamp {

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/member"
@@ -213,6 +214,9 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	if err != nil || len(d.Survivors) == 0 {
 		return d, err
 	}
+	if err := svc.leapAll(ctx, c); err != nil {
+		return d, err
+	}
 	if err := svc.closeAll(ctx, c, d.Survivors); err != nil {
 		return d, err
 	}
@@ -231,6 +235,19 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	}
 	slices.Sort(d.Dropped)
 	return d, nil
+}
+
+// leapAll sets the members' disks apart from all other copies of them.
+func (svc *Service) leapAll(ctx context.Context, c census) error {
+	for _, a := range c {
+		if version.Of(a.Member.Level) < version.Leaps {
+			continue
+		}
+		if err := svc.local.Client.Call(ctx, a.Member.Addr, trust.LeapPath, a.Member.ID, nil); err != nil {
+			return fmt.Errorf("note the recovery on %s: %w", a.Member.Name, err)
+		}
+	}
+	return nil
 }
 
 // closeAll closes groups, and starts those again that have no quorum.

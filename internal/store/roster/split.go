@@ -79,4 +79,4 @@ func (r *Roster) Recovered(forgotten []int) *Roster {
 }
 
 // RecoveredSince reports whether a recovery lies between an older roster and r.
-func (r *Roster) RecoveredSince(old *Roster) bool { return r.Version-old.Version >= recoveryGap/2 }
+func (r *Roster) RecoveredSince(old *Roster) bool { return r.Version >= old.Version+recoveryGap/2 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
@@ -115,7 +116,11 @@ func (q *request) listObjects() error {
 	}
 	defer leave()
 	out := listing{Name: q.bucket, MaxKeys: maxKeys, EncodingType: q.query.Get("encoding-type")}
-	encode := func(s string) string { return s }
+	carried := true
+	encode := func(s string) string {
+		carried = carried && fitsXML(s)
+		return s
+	}
 	if out.EncodingType == "url" {
 		encode = sigv4.EscapePath
 	} else if out.EncodingType != "" {
@@ -165,5 +170,15 @@ func (q *request) listObjects() error {
 	} else if page.More {
 		out.NextMarker = encode(after)
 	}
+	if !carried {
+		return invalid("this listing has a character that XML cannot carry: ask with encoding-type=url")
+	}
 	return q.reply("ListBucketResult", out)
+}
+
+// fitsXML reports whether s has only characters of XML 1.0. Package xml puts U+FFFD for any other.
+func fitsXML(s string) bool {
+	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
+		return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff
+	})
 }

@@ -35,6 +35,8 @@ type books struct {
 	accounts map[int]*account
 	wake     chan struct{}
 	damaged  sync.Map // the tickets of such shards
+	// vanished is what [blobdir.Shards.Vanished] was when all groups were last doubted for that.
+	vanished int
 }
 
 type account struct {
@@ -90,7 +92,22 @@ func (b *books) totals() (missing int, owed int64) {
 	return missing, owed
 }
 
+// noteVanished doubts every group if a file of shards has been found missing, since a file has those of any.
+func (k *Keeper) noteVanished() {
+	count, b := k.disk.Vanished(), &k.books
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if count > b.vanished {
+		b.vanished = count
+		for _, a := range b.accounts {
+			a.doubts++
+		}
+		chans.Signal(b.wake)
+	}
+}
+
 func (k *Keeper) checkBooks() (err error) {
+	k.noteVanished()
 	if missing := k.Missing(); missing > 0 {
 		return fmt.Errorf("%d shards missing", missing)
 	}
@@ -107,7 +124,7 @@ func (k *Keeper) checkBooks() (err error) {
 // good reports whether the node has a shard, and knows of no damage to it.
 func (k *Keeper) good(bin int, blob catalog.Ticket) bool {
 	_, damaged := k.books.damaged.Load(blob)
-	return !damaged && k.disk.Has(bin, blob)
+	return !damaged && k.disk.HasWhole(bin, blob)
 }
 
 // tend audits the groups that are due or in doubt, and rebuilds what they show to be missing.
@@ -146,6 +163,7 @@ func (k *Keeper) mend(ctx context.Context) error {
 	if err := k.disk.ForgetLost(); err != nil {
 		return err
 	}
+	k.noteVanished()
 	found := make([][]job, k.View.Groups())
 	unaudited := each(ctx, due, auditsAtOnce, func(group int) (err error) {
 		found[group], err = k.audit(ctx, group)

@@ -40,7 +40,8 @@ type passes struct {
 
 type pass struct {
 	layout uint64
-	at     time.Time
+	// at is when it was made, and since when the first with that layout was.
+	at, since time.Time
 	// left counts the stripes whose shards have yet to move, and stuck those that found no place.
 	left, stuck int
 }
@@ -123,10 +124,15 @@ func (k *Keeper) misplaced(group int) (jobs []job) {
 	if routine && time.Since(last.at) < k.Pace.Audit {
 		return nil
 	}
+	if now.since = last.since; last.layout != v.layout {
+		now.since = now.at
+	}
+	// An upload that was planned for an earlier layout can be committed for as long as its plan lives.
+	settled := routine && last.stuck == 0 && last.at.Sub(last.since) > 2*planLife
 	var found []catalog.Stripe
 	err := k.Local.Host.View(group, func(state catalog.View) error {
 		holders, err := state.Holders()
-		if err != nil || routine && last.stuck == 0 && len(slices.DeleteFunc(holders, v.active)) == 0 {
+		if err != nil || settled && len(slices.DeleteFunc(holders, v.active)) == 0 {
 			return err
 		}
 		return state.Stripes(func(s catalog.Stripe) {

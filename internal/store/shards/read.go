@@ -135,7 +135,7 @@ func (k *Keeper) readDisk(bin int, span *blobdir.Span, emit func([]byte) error) 
 	case err == nil || refusal != nil || replicator.Exhausted(err):
 		return err
 	case errors.Is(err, fs.ErrNotExist):
-		k.books.doubt(bin % k.View.Groups())
+		k.noteVanished()
 		return fmt.Errorf("%w: the shard is gone", catalog.ErrUnavailable)
 	case k.books.noteDamage(bin%k.View.Groups(), span.Blob):
 		k.Local.Log.Warn("found a damaged shard", "blob", span.Blob.String(), "block", span.First, "err", err)
@@ -149,6 +149,7 @@ func (k *Keeper) scrubForever(ctx context.Context) {
 
 // Scrub verifies every shard that is here, books the repair of the damaged ones and returns their number.
 func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, _ error) {
+	vanished := k.disk.Vanished()
 	for bin := range k.bins() {
 		for _, e := range k.disk.List(bin) {
 			if err := limit.WaitN(ctx, int(e.Size)); err != nil {
@@ -159,5 +160,5 @@ func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, _
 			}
 		}
 	}
-	return damaged, nil
+	return damaged + k.disk.Vanished() - vanished, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"os"
 	"path"
@@ -61,6 +62,23 @@ func machineAmong(dir string, places ...string) Machine {
 	return m
 }
 
+func (m Machine) anchorOf(disk roster.NodeID) string {
+	return path.Join(m.Dir, fmt.Sprintf("%x", uint64(disk)))
+}
+
+// forget removes the anchors of some disks, but for one's. That needs no sync, as no anchor vouches after a reboot.
+func (m Machine) forget(disks iter.Seq[roster.NodeID], but roster.NodeID) (failure error) {
+	for disk := range disks {
+		if disk == but {
+			continue
+		}
+		if err := m.FS.Remove(m.anchorOf(disk)); !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
 // An Anchor is a machine's note of one disk's stamp. It is never ahead of the disk, nor behind a promise that was sent.
 // Goroutines may share it.
 type Anchor struct {
@@ -79,7 +97,7 @@ type Anchor struct {
 
 // NewAnchor returns a machine's anchor for a disk, and touches no file.
 func NewAnchor(m Machine, node roster.NodeID, log *slog.Logger) *Anchor {
-	return &Anchor{Machine: m, file: path.Join(m.Dir, fmt.Sprintf("%x", uint64(node))), log: log}
+	return &Anchor{Machine: m, file: m.anchorOf(node), log: log}
 }
 
 // Doubt returns why the machine cannot vouch for a disk with this stamp.

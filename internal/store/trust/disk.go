@@ -1,6 +1,10 @@
 package trust
 
 import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +42,11 @@ type Disk struct {
 	contacts *contactBook
 	anchor   *Anchor
 	doubt    atomic.Pointer[Doubt]
+	// refuters has, by ID, each roster.Member that has seen this copy further on. Admitted says that the run no longer looks at them.
+	refuters sync.Map
+	admitted atomic.Bool
+	// pruned is the last roster whose former members' anchors were removed. [Disk.KeepAnchor] owns it.
+	pruned *roster.Roster
 }
 
 // Open reads what the disk and its machine remember. From then on the anchor follows the stamp.
@@ -62,13 +71,31 @@ func (disk *Disk) Witness() *peer.Witness { return disk.witness }
 // Doubted reports whether the disk may have gone back in time, and has yet to catch up.
 func (disk *Disk) Doubted() bool { return disk.doubt.Load().Why != "" }
 
-// KeepAnchor syncs the anchor. Calls must not overlap.
-func (disk *Disk) KeepAnchor() { disk.anchor.keep() }
+// KeepAnchor syncs the anchor, and has the machine vouch for no disk that has left the store. Calls must not overlap.
+func (disk *Disk) KeepAnchor() {
+	disk.anchor.keep()
+	if r := disk.view.Roster(); r != disk.pruned && disk.cfg.Machine.forget(maps.Keys(r.Former), disk.local.Self.ID) == nil {
+		disk.pruned = r
+	}
+}
+
+// LeapPath is where a node serves [Disk.ServeLeap].
+const LeapPath = "/recover/leap"
+
+// ServeLeap notes that a recovery goes on from this disk. No witness from before can refute it then, and no other copy of it passes for it.
+func (disk *Disk) ServeLeap(_ context.Context, id roster.NodeID) (struct{}, error) {
+	if id != disk.local.Self.ID {
+		return struct{}{}, errors.New("another disk has this address")
+	}
+	batch := disk.local.DB.NewBatch()
+	defer batch.Close()
+	return struct{}{}, disk.cfg.Stamp.Leap(batch)
+}
 
 // Close records an orderly stop. The node's replicas and its mesh must have been closed.
 func (disk *Disk) Close() {
 	if disk.view.Serving() {
-		disk.anchor.keep()
+		disk.KeepAnchor()
 		disk.takeLeave()
 	}
 	disk.saveWitness()

@@ -50,11 +50,15 @@ func (disk *Disk) awaitMembers() {
 	_ = retry.Do(disk.local.Ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
 		disk.view.FollowMoves()
 		bars, absent := disk.askMembers()
-		if len(absent) > 0 {
-			err := disk.doubt.Load().waitsFor(absent)
+		err := disk.checkRefuters()
+		if err == nil && len(absent) > 0 {
+			err = disk.doubt.Load().waitsFor(absent)
+		}
+		if err != nil {
 			disk.view.Await(err)
 			return err
 		}
+		disk.admitted.Store(true) // A witness that has spoken only just now does so again at the next ping.
 		for g, bar := range bars {
 			disk.local.Host.SetBar(g, bar)
 		}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/mend"
+)
+
+// This file finds damage to a node's metadata, and has the run that follows mend it.
+
+const (
+	// A new database is filled in copyDir, and is called mendedDir from when it is complete until it has replaced the old one.
+	copyDir, mendedDir = "meta.new", "meta.mended"
+	// answerTime is how long a node whose scrub has found damage goes on, so that it can say so.
+	answerTime = time.Second
+	// spareAfter is how long another node must have been ready before metadata that cannot be mended is set aside.
+	spareAfter = 10 * time.Second
+)
+
+// errAgain ends a run whose disk is to be opened again as it is.
+var errAgain = errors.New("the node starts again")
+
+// scrubMetadata returns 1 if the metadata is damaged, and then ends the run.
+func (n *node) scrubMetadata(ctx context.Context, limit *rate.Limiter) (damaged int, _ error) {
+	err := mend.Verify(ctx, n.local.DB, n.env.fs, path.Join(n.cfg.Dir, metaDir), limit)
+	if !errors.Is(err, mend.ErrDamaged) {
+		return 0, err
+	}
+	n.damaged.Store(true)
+	time.AfterFunc(answerTime, func() { n.local.Fail(err) })
+	return 1, nil
+}
+
+// mendMetadata is all that a run on a damaged database does. It gives up only if the store does without this node, or its own records are lost.
+func (n *node) mendMetadata(patient vfs.FS) error {
+	dir := path.Join(n.cfg.Dir, copyDir)
+	if err := n.untilSpare(n.checkRoomForCopy); err != nil {
+		return err
+	}
+	if err := n.copyMetadata(patient, dir); err != nil {
+		return err
+	}
+	if err := n.env.fs.Rename(dir, path.Join(n.cfg.Dir, mendedDir)); err != nil {
+		return err
+	}
+	return errAgain
+}
+
+func (n *node) checkRoomForCopy() error {
+	usage, err := n.env.fs.GetDiskUsage(n.cfg.Dir)
+	if need := n.local.DB.Metrics().Table.Local.LiveSize + blobdir.Reserve/4; err == nil && usage.AvailBytes < need {
+		return fmt.Errorf("a copy of it needs %d MiB of free space", need>>20)
+	}
+	return nil
+}
+
+func (n *node) copyMetadata(patient vfs.FS, dir string) (err error) {
+	opts := dbOptions(n.cfg, patient, n.budget)
+	opts.DisableWAL = true
+	db, err := pebble.Open(dir, opts)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	salvaged, err := n.mend.Salvage(db)
+	if err != nil {
+		return fmt.Errorf("%w: its own records cannot be read: %s", member.ErrOutdated, err.Error())
+	}
+	if err := n.untilSpare(salvaged.Complete); err != nil {
+		return err
+	}
+	return db.Flush()
+}
+
+// untilSpare repeats a step of the mending. It returns [member.ErrOutdated] once every group has long had a quorum without this node.
+func (n *node) untilSpare(step func() error) error {
+	needed := time.Now()
+	return retry.Do(n.local.Ctx, 100*time.Millisecond, time.Second, func() error {
+		err := step()
+		if err == nil {
+			return nil
+		}
+		err = fmt.Errorf("its metadata is damaged, and %w", err)
+		if n.view.Await(err); !n.anotherIsReady() {
+			needed = time.Now()
+		} else if time.Since(needed) > spareAfter {
+			return retry.Stop(fmt.Errorf("%w: %w", member.ErrOutdated, err))
+		}
+		return err
+	})
+}
+
+func (n *node) anotherIsReady() bool {
+	addrs := slices.Clone(n.cfg.Peers)
+	for _, m := range n.view.Roster().Members {
+		if !slices.Contains(addrs, m.Addr) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return slices.ContainsFunc(addrs, func(addr string) bool {
+		ctx, cancel := context.WithTimeout(n.local.Ctx, 2*time.Second)
+		defer cancel()
+		var s Status
+		return n.local.Client.Call(ctx, addr, statusPath, nil, &s) == nil && s.State == Ready
+	})
+}
+
+// adoptMended puts a complete copy in the place of the damaged database, and deletes an incomplete one. A crash only makes it repeat.
+func adoptMended(disk vfs.FS, dir string) error {
+	mended, meta := path.Join(dir, mendedDir), path.Join(dir, metaDir)
+	if _, err := disk.Stat(mended); errors.Is(err, fs.ErrNotExist) {
+		return disk.RemoveAll(path.Join(dir, copyDir))
+	} else if err != nil {
+		return err
+	}
+	if err := blobdir.SyncDir(disk, dir); err != nil {
+		return err
+	}
+	if err := disk.RemoveAll(meta); err != nil {
+		return err
+	}
+	return errors.Join(disk.Rename(mended, meta), blobdir.SyncDir(disk, dir))
+}

@@ -1,0 +1,23 @@
+# One bad block cost a node all its metadata, and no scrub looked there
+
+Found by a model as tester, on three real store nodes.
+
+**How it showed.** One bit turned on each node, each in another small object. On reading them every node set its database aside, and the store was gone, though every block had two good copies. A scrub said "0 damaged" for such bits, so they could also gather over time.
+
+**Cause.** Pebble's report of a bad block was treated like an old disk. The scrub read only blobs and shards.
+
+**Fix.** Package `mend`. The next run copies what it can read into a new database. A group's state depends only on its log, so a damaged one is fetched from any member whose state is at or past the start of this node's log; if the log is damaged too, past its end.
+Nodes answer that from their databases, also while they are mending. Identity, votes and stamp stay, so Raft sees only a restart. The old database is deleted once the new one is complete.
+A node that cannot finish waits, and sets its metadata aside only when another has been ready for 10 s. The scrub now verifies every table, past Pebble's cache.
+
+| Option | Why not (reasoned only) |
+|---|---|
+| Only fail the read, and rejoin once the groups have two sound holders | With damage on all three, that never happens. |
+| Drop the damaged replica, and let its leader send a snapshot | Raft does not let a follower lose what it has acknowledged, so each would need a new seat. |
+| Excise the range in place | Pebble reads the blocks at the range's ends for that, and keeps the bad file. |
+
+**Cost.** A mending node is away for as long as the copy takes, and needs room for it. A scrub that finds damaged metadata leaves the blobs to the next.
+
+**Left.** Damage to the few blocks with a node's own records, or to Pebble's manifest or logs, still sets all aside at once. If one group is damaged on all three nodes, they wait with their files intact, even if the blocks differ.
+
+**Tests.** `TestABadBitInEachNodesMetadataLosesNothing`, `TestMetadataThatNoNodeCanMendStaysInPlace` and `TestAScrubFindsAndMendsASmallObject`.
