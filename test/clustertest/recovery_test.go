@@ -150,6 +150,10 @@ func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
 	problems := must(c.Check(c.ctx, ""))(t).Problems
 	equal(t, len(problems), 1)
 	contains(t, problems[0], id)
+	acme, _, _ := c.tenant("acme")
+	if told := must(acme.Check(c.ctx, ""))(t).Problems; len(told) != 1 || strings.Contains(told[0], id) {
+		t.Errorf("a tenant is told %q", told)
+	}
 
 	must(c.store.Put(c.ctx, "heads/"+id, whole, blob.Condition{}))(t)
 	c.eventually("it is listed again", func() bool { return len(collect(t, c.List(c.ctx))) == 1 })

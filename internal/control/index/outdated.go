@@ -1,10 +1,16 @@
 package index
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
+	"slices"
 	"strings"
+	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 )
@@ -40,4 +46,39 @@ func (outdatedWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
 		select {}
 	}
 	panic(e.Message)
+}
+
+// superseded reports whether most controllers list this one as a founder that has never started. If it has been part of a quorum,
+// they have founded a new index since. That has the same IDs, so Raft would take this log for one of its own.
+func (db *DB) superseded(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	answers := make(chan bool, len(db.config.Peers))
+	for name, address := range db.config.Peers {
+		go func() { answers <- name != db.config.Name && db.awaitedBy(ctx, address) }()
+	}
+	for yes, no := 0, 0; 2*no < len(db.config.Peers); {
+		if !<-answers {
+			no++
+		} else if yes++; 2*yes > len(db.config.Peers) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitedBy reports whether the etcd at a peer address lists this controller as one that has never started.
+func (db *DB) awaitedBy(ctx context.Context, address string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/members", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := db.config.Client.Do(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	var members []membership.Member
+	return json.NewDecoder(resp.Body).Decode(&members) == nil &&
+		slices.ContainsFunc(members, func(m membership.Member) bool { return m.Name == db.config.Name && len(m.ClientURLs) == 0 })
 }

@@ -48,7 +48,7 @@ func (db *DB) leaveMark(name string) error {
 // admit returns once this controller may start etcd. Raft allows no member to forget what it has promised, so one with
 // an empty or outdated disk waits until the others have made it a new member, or until most of them say that they are new too.
 func (db *DB) admit(ctx context.Context, config *embed.Config) error {
-	outdated := db.hasMark(outdatedMark)
+	outdated := db.hasMark(outdatedMark) || db.hasMark(joinedMark) && db.superseded(ctx)
 	if !outdated && wal.Exist(datadir.ToWALDir(config.Dir)) && (db.hasMark(admittedMark) || db.hasMark(joinedMark)) {
 		return nil
 	}
@@ -118,6 +118,12 @@ func (db *DB) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]
 	list, err := db.etcd.MemberList(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// Etcd would not start under a name that it has, and the vote of a member that never starts can end the quorum.
+	for _, m := range list.Members {
+		if m.Name == caller.Of(ctx).Node && !slices.Contains(m.PeerURLs, req.Msg.PeerUrl) {
+			return nil, rpc.Errorf(connect.CodeAlreadyExists, "the controller %s is at %s: run 'stet node rm %[1]s' if that one is gone", m.Name, m.PeerURLs[0])
+		}
 	}
 	for _, m := range list.Members {
 		if !slices.Contains(m.PeerURLs, req.Msg.PeerUrl) {

@@ -225,7 +225,7 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 
 // Check implements the API.
 func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
-	if req.Msg.Name == "" && !caller.IsTenant(ctx) {
+	if req.Msg.Name == "" {
 		return svc.checkNameless(ctx)
 	}
 	h, err := svc.term.Heads.Named(ctx, req.Msg.Name)
@@ -257,5 +257,8 @@ func (svc describeService) checkNameless(ctx context.Context) (*connect.Response
 		}
 	})
 	slices.Sort(res.Problems)
+	if len(res.Problems) > 0 && caller.IsTenant(ctx) {
+		res.Problems = []string{"an actor is not listed because its head is damaged, and it may be yours: ask the cluster's operator"}
+	}
 	return connect.NewResponse(res), nil
 }
