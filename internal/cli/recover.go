@@ -51,7 +51,7 @@ func (a *app) recoverStore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "recover", Short: "Rebuild a store that has lost most of an object's disks, or comes from a backup", Args: arguments(0, 0),
 		Long: `Rebuild the parts of the store that have lost two of their three disks, from the
-third. First start each lost node at its old address, on an empty directory.
+third. First start each lost node under its old name, on an empty directory.
 It also opens a store whose nodes were put back from a backup.
 It needs STET_DIR, and is safe to repeat.
 
@@ -89,7 +89,9 @@ It needs STET_DIR, and is safe to repeat.
 				} else if damage.Stripes > 0 {
 					state = "are left with one copy, or have objects whose bytes are lost"
 				}
-				a.Done()
+				if a.Done(); len(damage.Gone) > 0 {
+					state += fmt.Sprintf(". Of %d of them no disk is left: all that they held would be given up", len(damage.Gone))
+				}
 				fmt.Fprintf(a.stderr, "%d of the store's %d groups %s.\n\n%s\n\n", len(damage.Survivors), damage.Groups, state, mayBeLost)
 				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
 			}
@@ -125,6 +127,9 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	a.Step("rebuilding from the survivors")
 	damage, err := admin.Rebuild(ctx, addr)
 	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...), Revoked: []string{}}
+	if len(damage.Gone) > 0 {
+		a.Warn("%d groups had no disk left, and begin again empty", len(damage.Gone))
+	}
 	for _, key := range r.Dropped {
 		a.Warn("deleted %s, whose bytes are lost", key)
 	}

@@ -194,3 +194,50 @@ func TestRebuildKeepsWhatOnlyALeavingNodeHolds(t *testing.T) {
 	c.shutDown(2)
 	c.expect(0, objects)
 }
+
+func TestRebuildWithSuccessorsAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := c.fill(0, "key", 12)
+	c.waitReady()
+	for i, n := range c.nodes[:2] {
+		c.wipe(i)
+		n.cfg.PeerListen = strings.Replace(n.cfg.PeerListen, ":9901", ":9902", 1)
+	}
+	c.start(0)
+	c.start(1)
+	c.recoverThrough(2)
+	c.expect(0, objects)
+}
+
+func TestRebuildOpensTheGroupsThatSurvive(t *testing.T) {
+	t.Parallel()
+	for survivor := range 4 { // One of them lacks the roster's group.
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 4)
+			objects := c.fill(0, "key", 24)
+			c.waitReady()
+			lost := slices.Delete(c.all(), survivor, survivor+1)
+			for _, i := range lost {
+				c.wipe(i)
+			}
+			for _, i := range lost {
+				c.start(i)
+			}
+			admin, _ := c.operator(survivor)
+			var d rebuild.Damage
+			c.eventually("assess", func() (err error) {
+				d, err = admin.Assess(t.Context(), c.nodes[survivor].cfg.Listen)
+				return err
+			})
+			if len(d.Gone) != d.Groups/4 {
+				t.Fatalf("the damage is %+v", d)
+			}
+			c.recoverThrough(0)
+			maps.DeleteFunc(objects, func(key string, _ []byte) bool { return slices.Contains(d.Gone, blob.GroupOf("stet/"+key, d.Groups)) })
+			maps.Copy(objects, c.fill(0, "later", 24))
+			c.expect(lost[0], objects)
+		})
+	}
+}

@@ -35,7 +35,7 @@ const Encrypted Version = 5
 // Controls is the first version in which an actor can be restarted, be given other limits, and be woken for a timer.
 const Controls Version = 5
 
-// Leaps is the version from which a recovery raises the stamp of a store node's disk.
+// Leaps is the version from which a recovery raises the stamp of a store node's disk, and can begin a group again empty.
 const Leaps Version = 6
 
 // SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.

@@ -28,6 +28,11 @@ func (s Span) lacks(key string) bool {
 func (s Space) span() []byte { return []byte(s + "m") }
 func (s Space) child() Space { return s + "x" }
 
+// Stage adds to a batch the record by which an empty group knows its span.
+func (s Span) Stage(batch *pebble.Batch) error {
+	return batch.Set(SpaceOf(s.Group).span(), record.Encode(s), nil)
+}
+
 // Span returns the group's.
 func (v View) Span() (s Span, err error) {
 	_, err = record.Load(v.Reader, v.Space.span(), &s)

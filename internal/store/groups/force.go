@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -60,6 +62,35 @@ func (h *Host) Force(ctx context.Context, group int, survivors []uint64) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// FoundEmpty begins a group again without any key, closed and on this node alone. Serial is about that of its last replica.
+// The caller must know that no replica of it has a state, and that no split is under way.
+func (h *Host) FoundEmpty(ctx context.Context, group int, serial uint64) error {
+	if err := h.eraseEmpty(ctx, group, math.MaxUint64); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.Replica(group) != 0 {
+		return nil // An earlier call has done it.
+	}
+	h.cfg.Log.Warn("beginning a group again without any of its keys", "group", group)
+	serial = max(serial, h.floors[group]) + serialGap
+	id, span := roster.ReplicaID(h.cfg.Node, serial), catalog.Span{Group: group, Groups: int(h.count.Load())}
+	// Nodes take the seats with the highest index for the newest, and may remember the lost ones.
+	at := Position{Index: uint64(time.Now().UnixMicro()), Seats: Seats{Voters: []uint64{id}, Serial: serial}, Closed: true, Split: Split{Groups: span.Groups}}
+	batch := h.cfg.DB.NewBatch()
+	defer batch.Close()
+	first, err := stageFirst(batch, group, id, at)
+	if err = errors.Join(err, span.Stage(batch)); err == nil {
+		err = h.cfg.Stamp.Commit(batch)
+	}
+	if err == nil {
+		_, err = h.add(group, first)
+	}
+	h.cfg.Observer.Reset(group)
+	return err
 }
 
 // force rewrites the log of a stopped replica, and starts it again.

@@ -95,8 +95,9 @@ func Found(batch *pebble.Batch, first *roster.Roster, node roster.NodeID) (err e
 
 // stageFirst adds to batch a replica that begins its group.
 func stageFirst(batch *pebble.Batch, group int, id uint64, at Position) (savedReplica, error) {
-	at.Index, at.Term, at.Seats.Since = 1, 1, 1
-	h := header{ID: id, Term: 1, Commit: 1, StartIndex: 1, StartTerm: 1, LastIndex: 1}
+	first := max(at.Index, 1)
+	at.Index, at.Term, at.Seats.Since = first, 1, first
+	h := header{ID: id, Term: 1, Commit: first, StartIndex: first, StartTerm: 1, LastIndex: first}
 	return savedReplica{header: h, position: at},
 		errors.Join(batch.Set(headerKey(group), record.Encode(h), nil), batch.Set(catalog.SpaceOf(group).Position(), record.Encode(at), nil))
 }

@@ -159,6 +159,9 @@ func (v *View) Member() roster.Member {
 	return roster.Member{Name: v.local.Self.Name, Addr: v.cfg.Addr, ID: v.local.Self.ID, Zone: v.cfg.Zone, Level: uint32(version.Current)}
 }
 
+// HasAside reports whether the node has metadata in [AsideDir].
+func (v *View) HasAside() bool { return v.cfg.HasAside() }
+
 // Groups returns the number of the store's groups.
 func (v *View) Groups() int { return len(v.roster.Load().Placement) }
 

@@ -1,16 +1,12 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
@@ -36,11 +32,6 @@ func New(local *member.Local, view *member.View, registrar *member.Registrar, ob
 	return &Service{local: local, view: view, registrar: registrar, data: objects}
 }
 
-// A census has the account of every member.
-type census []trust.Account
-
-func (c census) present(replicas []uint64) census { return census(trust.Census(c).Present(replicas)) }
-
 // An admin calls the first three at a node's S3 address, where no bucket's name starts as they do. Nodes call the others.
 const (
 	recoveryPrefix = "/-/"
@@ -64,6 +55,8 @@ type Damage struct {
 	Dropped []string
 	// Unborn lists the groups whose keys are still their parents'.
 	Unborn []int `cbor:",omitempty"`
+	// Gone lists the groups of which no node has anything. They begin again empty, on the node that Survivors names.
+	Gone []int `cbor:",omitempty"`
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
 	// Stripes counts those that have a quorum, and are so because all copies of an object are lost, or too many of its shards.
@@ -104,98 +97,6 @@ func (svc *Service) Wrap(s3 http.Handler) http.Handler {
 	})
 }
 
-func (svc *Service) takeCensus(ctx context.Context) (census, error) {
-	if !svc.view.Serving() {
-		return nil, member.ErrStarting
-	}
-	ctx, cancel := context.WithTimeout(ctx, member.AskTimeout)
-	defer cancel()
-	r := svc.view.Roster()
-	c := make(census, len(r.Members))
-	var calls errgroup.Group
-	for i, m := range r.Members {
-		calls.Go(func() error {
-			switch err := svc.local.Client.Call(ctx, m.Addr, trust.AccountPath, struct{}{}, &c[i]); {
-			case err != nil:
-				return fmt.Errorf("%s does not answer at %s: start it there with this version, on an empty directory if its disk is lost: %s", m.Name, m.Addr, err.Error())
-			case c[i].Roster.Store != r.Store || c[i].Member.Name != m.Name:
-				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
-			case c[i].Waiting:
-				return fmt.Errorf("%s has not joined yet: 'stet node ls' says why", m.Name)
-			case c[i].Roster.Version > r.Version || len(c[i].Reports) != len(r.Placement):
-				return errors.New("the store's members are changing: try again")
-			}
-			return nil
-		})
-	}
-	return c, calls.Wait()
-}
-
-// longest returns the account with the most of a group's log.
-func (c census) longest(group int) trust.Account {
-	return slices.MaxFunc(c, func(a, b trust.Account) int { return a.Logs[group].Compare(b.Logs[group]) })
-}
-
-// survivors returns the replicas of a group that have a state.
-func (c census) survivors(group int) (replicas []uint64) {
-	for _, a := range c {
-		if r := a.Reports[group]; r.Index > 0 {
-			replicas = append(replicas, r.Replica)
-		}
-	}
-	return replicas
-}
-
-// newest returns the account that has applied the most of a group's log.
-func (c census) newest(group int) trust.Account {
-	return slices.MaxFunc(c, func(a, b trust.Account) int {
-		x, y := a.Reports[group], b.Reports[group]
-		return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Index, y.Index))
-	})
-}
-
-func (c census) stuck(group int) bool {
-	voters := c.newest(group).Reports[group].Seats.Voters
-	return 2*len(slices.DeleteFunc(c.present(voters), func(a trust.Account) bool { return slices.Contains(a.Held, group) })) <= len(voters)
-}
-
-// unfounded reports whether a parent keeps the first state of a child, and too few of its seats are left to found that.
-func (c census) unfounded(parent, child int) bool {
-	split := c.newest(parent).Reports[parent].Split
-	founders := slices.DeleteFunc(c.present(split.Seats.Voters), func(a trust.Account) bool { return a.Reports[child].Replica != 0 })
-	return split.Lending && parent+split.Groups/2 == child && 2*len(founders) <= len(split.Seats.Voters)
-}
-
-// stateless returns, in order, the groups of which no node has a state.
-func (c census) stateless() (groups []int) {
-	for g := range c[0].Reports {
-		if len(c.survivors(g)) == 0 {
-			groups = append(groups, g)
-		}
-	}
-	return groups
-}
-
-func (c census) damage() (Damage, error) {
-	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
-	d.Copies = slices.ContainsFunc(c, func(a trust.Account) bool { return len(a.Held) > 0 })
-	for g := range d.Groups {
-		if r := c.newest(g).Reports[g]; r.Index == 0 {
-			switch parent, among := c[0].Roster.Origin(g); {
-			case parent != g && c.newest(parent).Reports[parent].Split.Groups < among:
-				d.Unborn = append(d.Unborn, g)
-			case parent != g && c.unfounded(parent, g):
-				d.Survivors[g] = c.newest(parent).Member.Name
-			default:
-				return d, fmt.Errorf("no node has a copy of group %d", g)
-			}
-		} else if r.Closed || c.stuck(g) {
-			d.Survivors[g] = c.longest(g).Member.Name
-		}
-	}
-	return d, nil
-}
-
 func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
 	c, err := svc.takeCensus(ctx)
 	if err == nil {
@@ -217,7 +118,7 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 	if err := svc.leapAll(ctx, c); err != nil {
 		return d, err
 	}
-	if err := svc.closeAll(ctx, c, d.Survivors); err != nil {
+	if err := svc.closeAll(ctx, c, d); err != nil {
 		return d, err
 	}
 	if len(d.Unborn) > 0 {
@@ -251,14 +152,17 @@ func (svc *Service) leapAll(ctx context.Context, c census) error {
 }
 
 // closeAll closes groups, and starts those again that have no quorum.
-func (svc *Service) closeAll(ctx context.Context, c census, groups map[int]string) (err error) {
-	for g := range groups {
+func (svc *Service) closeAll(ctx context.Context, c census, d Damage) (err error) {
+	for g := range d.Survivors {
 		switch r := c.newest(g).Reports[g]; {
+		case slices.Contains(d.Gone, g):
+			founder, _ := c.founder()
+			err = svc.local.Client.Call(ctx, founder.Member.Addr, ForcePath, forceArgs{Group: g, Gone: true, Serial: c.highestSerial()}, nil)
 		case r.Index == 0:
 			parent, _ := c[0].Roster.Origin(g)
 			err = svc.local.Client.Call(ctx, c.newest(parent).Member.Addr, ForcePath, forceArgs{Group: g}, nil)
 		case c.stuck(g):
-			err = svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{g, c.survivors(g)}, nil)
+			err = svc.local.Client.Call(ctx, c.longest(g).Member.Addr, ForcePath, forceArgs{Group: g, Survivors: c.survivors(g)}, nil)
 		case !r.Closed:
 			err = svc.data.Commit(ctx, g, catalog.Command{Op: catalog.Close})
 		}
@@ -282,7 +186,7 @@ func (svc *Service) closeNewborn(ctx context.Context, d *Damage) error {
 		}
 	}
 	if err == nil {
-		err = svc.closeAll(ctx, c, now.Survivors)
+		err = svc.closeAll(ctx, c, now)
 	}
 	if err == nil {
 		d.Unborn = now.Unborn
@@ -301,10 +205,16 @@ func persist(ctx context.Context, step func() error) error {
 type forceArgs struct {
 	Group     int
 	Survivors []uint64
+	// Gone has the group begin empty, with replicas far beyond Serial.
+	Gone   bool   `cbor:",omitempty"`
+	Serial uint64 `cbor:",omitempty"`
 }
 
-// ServeForce starts a group again from this node's replica, or if none has survived, from that of its parent.
+// ServeForce starts a group again from this node's replica, or if none has survived, from that of its parent or from nothing.
 func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, error) {
+	if args.Gone {
+		return struct{}{}, svc.local.Host.FoundEmpty(ctx, args.Group, max(args.Serial, svc.view.Seats(args.Group).Serial))
+	}
 	if parent, _ := svc.view.Roster().Origin(args.Group); parent != args.Group && len(args.Survivors) == 0 {
 		if err := svc.local.Host.Refound(ctx, parent); err != nil {
 			return struct{}{}, err

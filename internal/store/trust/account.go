@@ -20,6 +20,8 @@ type Account struct {
 	// Waiting says that the node has not started, and Copy that its disk is one and has not caught up.
 	Waiting bool `cbor:",omitempty"`
 	Copy    bool `cbor:",omitempty"`
+	// Aside says that it keeps metadata which it has set aside.
+	Aside bool `cbor:",omitempty"`
 	// Held lists the groups in which it waits for a recovery.
 	Held []int `cbor:",omitempty"`
 }
@@ -31,6 +33,7 @@ func (disk *Disk) ServeAccount(context.Context, struct{}) (Account, error) {
 
 func (disk *Disk) account() Account {
 	a := Account{Member: disk.view.Member(), Roster: disk.view.Roster(), Waiting: !disk.view.Serving(), Copy: disk.doubt.Load().Copy, Held: disk.held()}
+	a.Aside = disk.view.HasAside()
 	for g := range a.Roster.Placement {
 		a.Reports, a.Logs = append(a.Reports, disk.local.Host.Report(g)), append(a.Logs, disk.local.Host.LogEnd(g))
 	}
