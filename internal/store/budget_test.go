@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"path"
 	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -87,4 +90,24 @@ func TestConditionalPutsCannotTakeTheLastRoom(t *testing.T) {
 		t.Errorf("a swap that grows: %v", err)
 	}
 	c.eventually("swap without growing", func() error { return c.replace("head", content(3, 10_000)) })
+}
+
+func TestANodeWithoutAnyRoomDropsDeletedBlobs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var full atomic.Bool
+	defer full.Store(false)
+	c.nodes[2].env.fs = errorfs.Wrap(scarceFS{c.nodes[2].disk, &full, 0}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.each(c.start)
+	c.put(0, "kept", content(1, blobdir.Small))
+	c.put(0, "deleted", content(2, blobdir.Small))
+	c.waitBlobs(2, 2)
+	full.Store(true)
+	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "deleted") })
+	c.waitBlobs(1, 2)
 }

@@ -38,6 +38,7 @@ func (n *node) upkeep() {
 	every(often, func() { n.registrar.Split(n.env.seats) })
 	every(often, n.data.MeasureRoom)
 	every(time.Second, n.data.Compact)
+	every(5*time.Second, n.data.Shed)
 	every(time.Second, n.disk.KeepAnchor)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.

@@ -10,6 +10,7 @@ Nothing asked for a compaction after deletions. Conditional puts could also grow
 
 **Fix.** Package `budget`. With under 1.5 GiB free, the writer of Raft's logs flushes after every 2 MiB and waits for the flush before, old logs are deleted and not reused, and the database is compacted in pieces once enough has died.
 A compaction fails before it takes the last 12 MiB. A group keeps 512 KiB of applied entries on disk. Tables have 4 MiB and the base level 16, so that no compaction needs much room. A conditional put may not grow the metadata of swamped disks.
+A node that has no room at all logs no deletion, so it asks its groups which of its blobs are dead.
 
 | Option | Why not |
 |---|---|
@@ -18,4 +19,6 @@ A compaction fails before it takes the last 12 MiB. A group keeps 512 KiB of app
 
 **Cost.** On a tight disk, swaps go no faster than flushes, and compaction may take half of one core. Elsewhere: one `statfs` for each 2 MiB of log, more and smaller tables, and after a leader's restart a follower that lacks large entries gets a snapshot sooner.
 
-**Tests.** `TestSwapsStayWithinTheReserveOfAFullDisk`, `TestDeletedSmallObjectsGiveTheirRoomBack` and `TestConditionalPutsCannotTakeTheLastRoom`.
+**Left.** A node that live metadata alone has filled, beside two larger ones, stays stuck until it is given room or started empty. If something else fills most disks of a group, no deletion goes through.
+
+**Tests.** `TestANodeWithoutAnyRoomDropsDeletedBlobs`, `TestSwapsStayWithinTheReserveOfAFullDisk`, `TestDeletedSmallObjectsGiveTheirRoomBack` and `TestConditionalPutsCannotTakeTheLastRoom`.

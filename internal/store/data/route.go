@@ -35,6 +35,8 @@ type question struct {
 	// TagOnly leaves all else out of the object at Key.
 	TagOnly bool                `cbor:",omitempty"`
 	Shards  *catalog.ShardQuery `cbor:",omitempty"`
+	// Blobs asks which of these are dead.
+	Blobs []catalog.Ticket `cbor:",omitempty"`
 	// Privileged lets a read into a closed group.
 	Privileged bool `cbor:",omitempty"`
 }
@@ -43,6 +45,7 @@ type answer struct {
 	Object catalog.Object      `cbor:",omitzero"`
 	Page   catalog.Page        `cbor:",omitzero"`
 	Shards catalog.ShardReport `cbor:",omitzero"`
+	Dead   []catalog.Ticket    `cbor:",omitempty"`
 	// Groups comes with a page, and is that of the group's [catalog.Span].
 	Groups int `cbor:",omitempty"`
 }
@@ -57,6 +60,8 @@ func (svc *Service) ServeAsk(ctx context.Context, q question) (a answer, err err
 			return catalog.ErrClosed
 		} else if q.Shards != nil {
 			a.Shards, err = reportShards(v, *q.Shards)
+		} else if q.Blobs != nil {
+			a.Dead, err = deadAmong(v, q.Blobs)
 		} else if q.Query != nil {
 			span, failed := v.Span()
 			a.Page, err = v.List(*q.Query)
