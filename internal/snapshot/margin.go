@@ -89,6 +89,16 @@ func (s sizes) total() (bytes int64) {
 	return bytes
 }
 
+// leftBy returns how much of s a later generation no longer reads, outside the packs in except.
+func (s sizes) leftBy(later sizes, except map[string]bool) (left int64) {
+	for key, bytes := range s {
+		if !except[key] {
+			left += max(0, bytes-later[key])
+		}
+	}
+	return left
+}
+
 // sizes counts the pages that several spaces share once at most.
 func (g *baseline) sizes() sizes {
 	w := g.weight
@@ -208,12 +218,11 @@ func (a allowance) replacedBy(old format.Index, changes []page.Change) int64 {
 // admit refuses a generation that is beyond the limit, and otherwise grants it its grace.
 func (a allowance) admit(u *Upload) error {
 	all := u.next.sizes()
-	size, left := all.total(), int64(0)
-	for key, bytes := range a.lasting {
-		if u.compaction == nil || !u.compaction.victims[key] { // Its copies are stored already.
-			left += max(0, bytes-all[key])
-		}
+	var copied map[string]bool
+	if u.compaction != nil { // Its copies are stored already.
+		copied = u.compaction.victims
 	}
+	size, left := all.total(), a.lasting.leftBy(all, copied)
 	if size+left > max(a.limit, a.size) {
 		return ErrMargin
 	}

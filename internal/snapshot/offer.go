@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -33,11 +34,41 @@ func (s *Cache) Take(o *Offer) (missing []string, _ error) {
 	if old := s.offer; old != nil && old.Node == o.Node && old.Epoch == o.Epoch && old.Generation >= o.Generation && old.Ran > o.Ran {
 		return nil, errors.New("a later cut has overtaken it")
 	}
-	if missing = s.packs.Lacking(o.Packs); len(missing) == 0 {
-		s.offer = o
-		s.packs.Pin(prefix, o.Packs)
+	if missing = s.packs.Lacking(o.Packs); len(missing) > 0 {
+		return missing, nil
 	}
-	return missing, nil
+	if o.Early {
+		s.early = o
+	} else if s.offer = o; s.early != nil && (s.early.Epoch != o.Epoch || s.early.Ran < o.Ran) {
+		s.early = nil
+	}
+	s.pinLocked(o.Epoch)
+	return nil, nil
+}
+
+// pinLocked keeps the packs of the offers, and drops the other provisional ones of that epoch.
+func (s *Cache) pinLocked(epoch uint64) {
+	var packs []format.Ref
+	for _, o := range []*Offer{s.offer, s.early} {
+		if o != nil {
+			packs = append(packs, o.Packs...)
+		}
+	}
+	s.packs.Pin(heads.ProvisionalPrefix(s.id, epoch), packs)
+}
+
+// After returns the cache's provisional cut if that follows h, or else the zero value.
+// An early offer whose base h shows to be committed becomes that cut. Any goroutine may call it.
+func (s *Cache) After(h heads.Head) heads.Provisional {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.early != nil && s.early.Follows(h) {
+		s.offer, s.early = s.early, nil
+	}
+	if s.offer == nil || !s.offer.Follows(h) {
+		return heads.Provisional{}
+	}
+	return s.offer.Provisional
 }
 
 // Provisional returns the newest cut that the cache has taken, or the zero value. Any goroutine may call it.
@@ -58,13 +89,17 @@ func (s *Cache) forget(p heads.Provisional) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.offer != nil && s.offer.Manifest == p.Manifest {
-		s.offer = nil
-		s.packs.Unpin()
+		if s.early != nil && s.early.Generation <= p.Generation+1 { // What has voided p was not its base's commit.
+			s.early = nil
+		}
+		if s.offer = nil; s.early == nil {
+			s.packs.Unpin()
+		}
 	}
 }
 
 // Upload verifies and stores the packs of p, so that [heads.Table.Adopt] may follow. The worker must have claimed the head.
-// Like any upload it leaves the store its margin. Any goroutine may call it.
+// Like any upload, it leaves the store its margin if it makes the actor larger. Any goroutine may call it.
 func (s *Cache) Upload(ctx context.Context, p heads.Provisional) (stored uint64, _ error) {
 	s.mu.Lock()
 	o := s.offer
@@ -72,13 +107,12 @@ func (s *Cache) Upload(ctx context.Context, p heads.Provisional) (stored uint64,
 	if o == nil || o.Manifest != p.Manifest {
 		return 0, errNoOffer
 	}
-	for _, whole := range o.Packs {
-		stored += whole.Length
-	}
+	stored = uint64(o.size())
 	s.repo.learnMargins(ctx)
-	cond := blob.Condition{Leave: max(int64(stored), s.repo.charges.of(s.id)) / marginParts}
+	allowed := allowance{margin: s.repo.charges.of(s.id) / marginParts, replaced: o.Replaced, spared: grace}
+	cond := blob.Condition{Leave: allowed.mustLeave(o.size())}
 	if s.repo.store.Free(ctx, freeFresh)-cond.Leave < int64(stored) {
-		return 0, ErrMargin
+		return 0, fmt.Errorf("a cut of %d bytes, of which %d replace others: %w", stored, o.Replaced, ErrMargin)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(takeoverUploads)

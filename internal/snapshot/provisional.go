@@ -46,6 +46,10 @@ type Offer struct {
 	heads.Provisional
 	// Packs has a ref to the whole of each pack that it reads and its base does not.
 	Packs []format.Ref `json:"packs"`
+	// Replaced is how many of their bytes do not make the actor larger: they are dead, or take the place of stored ones.
+	Replaced int64 `json:"replaced,omitempty"`
+	// Early says that its base is about to be committed. Until then the follower's cut before stands.
+	Early bool `json:"early,omitempty"`
 }
 
 // ErrSpoolLost means that an earlier worker had taken provisional cuts, whose changes are now in no generation and cannot be read.
@@ -132,7 +136,7 @@ func (w *Writer) Spool(ctx context.Context, cut Cut, written func(key string)) (
 		}
 		d := from.draft(change)
 		p.flushOver(ownPack) // What has lasted is kept apart from what is new.
-		_, err = d.empty(p, d.wasteful(ages), 0)
+		_, err = d.empty(p, d.wasteful(ages, w.short.Load()), 0)
 		return d, err
 	})
 }
@@ -149,39 +153,85 @@ func (w *Writer) Respool(ctx context.Context, written func(key string)) (*Offer,
 	return offer, err
 }
 
+// OfferEarly returns the newest provisional cut as it will be once u is committed, or nil if u leaves none or followers
+// do not know of early offers. It changes nothing of the writer's. It takes turns with Spool and Commit.
+func (w *Writer) OfferEarly(ctx context.Context, u *Upload, written func(key string)) (*Offer, error) {
+	w.mu.Lock()
+	from := w.tip
+	w.mu.Unlock()
+	if from == nil || w.repo.cluster.Load() < version.EarlyOffers {
+		return nil, nil
+	}
+	if from = from.rebased(u); from == nil {
+		return nil, nil
+	}
+	early, undo, err := w.spoolPacks(ctx, from.cut, u.Generation+1, written, func(*packer) (*draft, error) { return from.draft(format.Index{}), nil })
+	if err != nil {
+		undo()
+		return nil, err
+	}
+	offer := w.offerOf(early, from.cut, u.ref, u.next, from.changed)
+	offer.Early = true
+	return offer, nil
+}
+
+// spoolPacks writes the packs of a cut with that number to the spool. Undo removes them, after an error too.
+func (w *Writer) spoolPacks(ctx context.Context, cut Cut, number uint64, written func(string), fill func(*packer) (*draft, error)) (u *Upload, undo func(), err error) {
+	var made []string
+	prefix := heads.ProvisionalPrefix(w.id, w.epoch) + w.name + "-"
+	_, err = runPacker(ctx, w.repo.on(w.repo.Packs.Spooling(written)), w.codec(), func() string {
+		made = append(made, prefix+strconv.FormatUint(w.serial.Add(1), 10))
+		return made[len(made)-1]
+	}, func(p *packer) error {
+		d, err := fill(p)
+		if err == nil {
+			u, err = w.addRecords(p, d, number, cut)
+		}
+		return err
+	})
+	return u, func() { w.spool.Retain(func(key string) bool { return !slices.Contains(made, key) }) }, err
+}
+
+// offerOf describes a spooled cut that builds on the generation base, whose manifest is at ref.
+func (w *Writer) offerOf(u *Upload, cut Cut, ref format.Ref, base *baseline, changed uint64) *Offer {
+	w.mu.Lock()
+	node, audited := w.head.Owner.Node, w.audited
+	w.mu.Unlock()
+	offer := &Offer{Packs: w.spool.Among(slices.Compact(slices.Sorted(slices.Values(u.next.manifest.Reads(u.ref))))), Provisional: heads.Provisional{
+		Kept: u.Kept(), Node: node, Epoch: w.epoch, Base: ref, Recovery: audited.recovery,
+		Needs: cut.Needs, Footprint: cut.Footprint, Ran: time.Since(w.zero), Changed: changed,
+	}}
+	before, after := base.sizes(), u.next.sizes()
+	lasting, _ := w.lasting(base, before, "")
+	offer.Replaced = max(0, offer.size()-max(0, after.total()+lasting.leftBy(after, nil)-before.total()))
+	return offer
+}
+
+func (o *Offer) size() (bytes int64) {
+	for _, whole := range o.Packs {
+		bytes += int64(whole.Length)
+	}
+	return bytes
+}
+
 func (w *Writer) spoolDraft(ctx context.Context, cut Cut, written func(string), fill func(*packer, *baseline, map[string]int64) (*draft, error)) (*Offer, Stats, error) {
 	w.mu.Lock()
-	from, head, audited, ages := w.newestLocked(), w.head.Head, w.audited, map[string]int64{}
+	from, base, head, ages := w.newestLocked(), w.base, w.head.Head, map[string]int64{}
 	var changed uint64
 	if w.tip != nil {
 		ages, changed = w.tip.ages, w.tip.changed
 	}
 	w.mu.Unlock()
-	var made []string
-	prefix := heads.ProvisionalPrefix(w.id, w.epoch) + w.name + "-"
-	var u *Upload
-	_, err := runPacker(ctx, w.repo.on(w.repo.Packs.Spooling(written)), w.codec(), func() string {
-		made = append(made, prefix+strconv.FormatUint(w.serial.Add(1), 10))
-		return made[len(made)-1]
-	}, func(p *packer) error {
-		d, err := fill(p, from, ages)
-		if err == nil {
-			u, err = w.addRecords(p, d, head.NextGeneration(), cut)
-		}
-		return err
-	})
+	u, undo, err := w.spoolPacks(ctx, cut, head.NextGeneration(), written, func(p *packer) (*draft, error) { return fill(p, from, ages) })
 	if err == nil {
 		err = w.spool.Note(u.ref)
 	}
 	if err != nil {
-		w.spool.Retain(func(key string) bool { return !slices.Contains(made, key) })
+		undo()
 		return nil, Stats{}, fmt.Errorf("spool a cut: %w", w.noteDamage(err))
 	}
 	changed += u.ChangedBytes
-	offer := &Offer{Packs: w.spool.Among(slices.Compact(slices.Sorted(slices.Values(u.next.manifest.Reads(u.ref))))), Provisional: heads.Provisional{
-		Kept: u.Kept(), Node: head.Owner.Node, Epoch: w.epoch, Base: head.Latest().Manifest, Recovery: audited.recovery,
-		Needs: cut.Needs, Footprint: cut.Footprint, Ran: time.Since(w.zero), Changed: changed,
-	}}
+	offer := w.offerOf(u, cut, head.Latest().Manifest, base, changed)
 	cut.Changes, u.next.largest = nil, from.largest
 	next := &tip{baseline: u.next, cut: cut, changed: changed, ages: map[string]int64{}}
 	for _, whole := range offer.Packs {
@@ -196,7 +246,8 @@ func (w *Writer) spoolDraft(ctx context.Context, cut Cut, written func(string), 
 }
 
 // wasteful chooses the packs of the spool that a draft should empty, given their ages.
-func (d *draft) wasteful(ages map[string]int64) map[string]bool {
+// Short says that the store may lack the room for a follower to upload dead pages.
+func (d *draft) wasteful(ages map[string]int64, short bool) map[string]bool {
 	var spooled []pack
 	var waste, live int64
 	for key, bytes := range d.from.weightUnder(d.change).Packs {
@@ -211,7 +262,8 @@ func (d *draft) wasteful(ages map[string]int64) map[string]bool {
 	victims, room := map[string]bool{}, int64(maxSpoolMove)
 	for _, p := range spooled {
 		// Most of what the last cut has left will die in the next.
-		if waste > max(live*spoolWastePercent/100, leastSpoolWaste) && room > 0 && p.age > 1 && 3*p.live < 2*p.size {
+		due := waste > max(live*spoolWastePercent/100, leastSpoolWaste) && p.age > 1
+		if (due || short && waste > leastSpoolWaste) && room > 0 && 3*p.live < 2*p.size {
 			victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
 		}
 	}

@@ -11,7 +11,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -72,7 +74,7 @@ func (p *pair) claim() heads.Provisional {
 	p.t.Helper()
 	seen, err := p.all.Heads.Get(bg, "a")
 	must(p.t, err)
-	cut := p.follower.Provisional()
+	cut := p.follower.After(seen)
 	if !cut.Follows(seen) {
 		p.t.Fatalf("the follower's cut %+v does not follow %+v", cut, seen)
 	}
@@ -419,5 +421,61 @@ func TestAMovesTargetIsStockedWhileItTakesProvisionalCuts(t *testing.T) {
 	for range 300 {
 		_, _, err := p.follower.StockAll(bg)
 		must(t, err)
+	}
+}
+
+func TestAFollowerHasTheNewestCutOnBothSidesOfAPromotionsCommit(t *testing.T) {
+	for _, lands := range []bool{false, true} {
+		p := newPair(t)
+		p.write("m", 0, 200, 3)
+		p.spoolCut()
+		promote := p.Promote(Promotion{})
+		p.write("m", 100, 200, 5)
+		p.deliver(p.spoolCut())
+		u, err := promote(bg)
+		must(t, err)
+		early, err := p.OfferEarly(bg, u, func(string) {})
+		must(t, err)
+		if p.deliver(early); lands {
+			_, err = p.Commit(bg, u, CommitOptions{})
+			must(t, errors.Join(err, p.shed(bg, nil)))
+		}
+		_, _, err = p.follower.Follow(bg, func(uint64) uint64 { return Unlimited })
+		must(t, err)
+		p.takeOver()
+		headHolds(t, p.all, "a", p.now)
+	}
+}
+
+func TestOnlyACutThatGrowsIsHeldToTheMargin(t *testing.T) {
+	const pages = 8 * mib / page.Size
+	for first, want := range map[uint64]error{1024: nil, 1 << 20: ErrMargin} {
+		p := newPair(t)
+		must(t, p.grow(59))
+		p.store.SetSize(70 * mib)
+		p.store.SetRoom(blob.Scarce)
+		must(t, p.all.SetCharges(bg, map[string]int64{"a": 59 * mib}))
+		p.write("m", first, pages, 1)
+		for i := first; i < first+pages; i++ {
+			p.now["m"][i*page.Size] = 1<<24 + 2*i + 1 // It does not compress.
+		}
+		p.deliver(p.spoolCut())
+		if _, err := p.follower.Upload(bg, p.claim()); !errors.Is(err, want) {
+			t.Errorf("the upload of a cut from page %d gives %v", first, err)
+		}
+	}
+}
+
+func TestACutHasFewDeadPagesWhileTheStoreIsShortOfRoom(t *testing.T) {
+	p := newPair(t)
+	p.store.SetRoom(blob.Scarce)
+	must(t, p.collector().collect(bg))
+	p.write("m", 0, 1000, 3)
+	live := p.spoolCut().size()
+	for first := uint64(0); first < 1000; first += 100 {
+		p.write("m", first, 95, 5)
+	}
+	if size := p.spoolCut().size(); size > live+live/4 {
+		t.Errorf("a follower would upload %d bytes for %d", size, live)
 	}
 }

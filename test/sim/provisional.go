@@ -15,8 +15,8 @@ const uploadTime = time.Second
 // A provisionalCut is one that an owner has taken.
 type provisionalCut struct {
 	heads.Provisional
-	// One that is salvaged need not be rebuilt.
-	uploaded, rebuilt, salvaged bool
+	// tried says that a rebuild of it has ended, well or not. One that is salvaged needs none.
+	uploaded, tried, salvaged bool
 }
 
 // Stream sends a follower a provisional cut of an actor.
@@ -85,8 +85,8 @@ func (s *Sim) checkAdoption(id string, old, h *head) {
 	}
 	deposed := h.Epoch == c.Epoch+2 && !s.ran[life.Epoch{ID: id, Epoch: c.Epoch + 1}]
 	switch s.Adoptions++; {
-	case !c.uploaded || !c.rebuilt && !c.salvaged:
-		s.violate("a provisional cut of %s is committed, and was not both stored and rebuilt", id)
+	case !c.uploaded || !c.tried && !c.salvaged:
+		s.violate("a provisional cut of %s is committed, and was not both stored and tried", id)
 	case c.Base != old.manifest || c.Generation <= max(old.generation, old.used):
 		s.violate("a provisional cut of %s is committed over another generation than its base", id)
 	case h.Epoch != c.Epoch+1 && !deposed || h.replaced != c.Node:

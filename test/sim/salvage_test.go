@@ -46,6 +46,12 @@ func TestACutThatALivingWorkerHasIsCommitted(t *testing.T) {
 			owner.Kill()
 			s.Do(func(sc *placement.Scheduler) { sc.Rollback("a0", 1) })
 		},
+		"its follower refuses the first rebuilds": func(s *Sim, owner, _ *Worker) {
+			s.Fails = func(_ *Worker, step *life.Step) bool {
+				return step.Plan.Final && s.provisional[step.Plan.From.Manifest] != nil && s.Adoptions == 0
+			}
+			s.OneKernel, owner.ControllersCutUntil, owner.StoreCutUntil = true, s.now+longFault, s.now+longFault
+		},
 		"it is suspended as its worker dies": func(s *Sim, owner, _ *Worker) {
 			owner.Kill()
 			s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") })

@@ -28,6 +28,9 @@ type task struct {
 }
 
 func (t *task) finish(r life.Result) {
+	if cut := t.sim.provisional[t.Plan.From.Manifest]; cut != nil && t.Kind == life.Rebuild {
+		cut.tried = true
+	}
 	if !t.over {
 		t.over = true
 		delete(t.tasks, t.Step)
@@ -154,9 +157,6 @@ func (t *task) rebuild() {
 		s.Rebuilds++
 		if source := s.lastCuts[in.from]; source != nil {
 			source.rebuiltOn = t.Name
-		}
-		if cut := s.provisional[in.from]; cut != nil {
-			cut.rebuilt = true
 		}
 		t.finish(life.Result{Rehearsal: in.rehearsal})
 	})

@@ -29,6 +29,9 @@ const Named Version = 5
 // Provisional is the first version in which an owner sends its follower cuts that the store does not have.
 const Provisional Version = 5
 
+// EarlyOffers is the first version in which a follower keeps a provisional cut for both sides of a commit.
+const EarlyOffers Version = 6
+
 // Encrypted is the first version in which an actor may have keys.
 const Encrypted Version = 5
 

@@ -22,6 +22,9 @@ func (v *Volume) Resave(ctx context.Context, discards bool) error {
 	return err
 }
 
+// ResavesAll reports whether Resave works with discards, as it does not with a block server of version 4.
+func (v *Volume) ResavesAll() bool { return v.resavesAll }
+
 // ResaveUnlinked has the next cut hold [UnlinkedSpace], changed or not.
 func (v *Volume) ResaveUnlinked() { v.unlinked.commit(nil) }
 

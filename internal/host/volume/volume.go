@@ -86,6 +86,7 @@ type Volume struct {
 	server       *wire
 	supplier     *supplier
 	changes      *counter
+	resavesAll   bool
 	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
 	cutOpen      atomic.Bool
 	withheld     atomic.Int64                       // the blocks of the last Withhold
@@ -309,8 +310,11 @@ func (v *Volume) greet() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 	answer, err := v.request(ctx, requestStatus)
-	if err != nil || answer.Counter == 0 {
+	if err != nil {
 		return err
+	}
+	if v.resavesAll = answer.ResavesDiscards; answer.Counter == 0 {
+		return nil
 	}
 	f, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", v.state.Pid, answer.Counter), os.O_RDWR, 0)
 	if err != nil {

@@ -65,7 +65,7 @@ func (h *Host) Provisional(head heads.Head) heads.Provisional {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if w := h.warm[head.ID]; w != nil {
-		if cut := w.cache.Provisional(); cut.Follows(head) {
+		if cut := w.cache.After(head); cut.Generation > 0 {
 			w.held = time.Now()
 			w.stopKeeping()
 			return cut

@@ -20,6 +20,8 @@ const (
 	deliveryWidth, followerPatience = 8, 10 * time.Second
 	// It has only copyPatience for a pack that is on its way to the store, which waits for that.
 	copyPatience = time.Second
+	// A commit waits earlyPatience for it to take an early offer.
+	earlyPatience = 3 * time.Second
 )
 
 // A Follower is the worker that would take an actor over, as its owner calls it. Those of one worker are equal.
@@ -44,12 +46,31 @@ type delivery struct {
 
 // newDelivery returns one that takes the place of the last.
 func (in *saver) newDelivery() *delivery {
-	d := &delivery{in: in, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
-	if d.ctx, d.cancel = context.WithCancelCause(in.ctx); d.to == nil {
-		d.stop()
-	}
+	d := in.beginDelivery(in.ctx)
 	in.lead.delivery.Swap(d).stop()
 	return d
+}
+
+func (in *saver) beginDelivery(ctx context.Context) *delivery {
+	d := &delivery{in: in, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
+	if d.ctx, d.cancel = context.WithCancelCause(ctx); d.to == nil {
+		d.stop()
+	}
+	return d
+}
+
+// offerEarly gives the follower the newest cut as it will be after the commit of u, which voids the cut that the follower has.
+func (in *saver) offerEarly(u *snapshot.Upload) {
+	ctx, cancel := context.WithTimeout(in.ctx, earlyPatience)
+	defer cancel()
+	d := in.beginDelivery(ctx)
+	offer, err := in.writer.Load().OfferEarly(d.ctx, u, d.add)
+	if offer != nil {
+		err = d.complete(offer)
+	}
+	if err != nil && !errors.Is(err, context.Canceled) {
+		slog.Info("a follower lacks its cut for the moment after a commit", "actor", in.record.Spec.Name, "reason", err)
+	}
 }
 
 // stop gives up a delivery, which may be nil.

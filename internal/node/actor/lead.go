@@ -80,9 +80,10 @@ func (h *Host) SetFollowers(followers map[string]Follower) {
 	}
 }
 
+// mayRunAhead needs a volume that can make up for the loss of the spool.
 func (in *saver) mayRunAhead() bool {
 	writer, fits := in.writer.Load(), hasRested(in.lead.refused.Load()) && in.host.disk.spare.Load() >= in.lead.needed.Load()
-	return in.lead.follower.Load() != nil && fits && writer != nil && writer.MayRunAhead()
+	return in.lead.follower.Load() != nil && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
 }
 
 func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }

@@ -151,6 +151,7 @@ func (in *saver) finishPromotion(ctx context.Context) error {
 	if errors.Is(p.err, heads.ErrFenced) {
 		in.cancel(p.err)
 	} else if p.err == nil {
+		in.offerEarly(p.upload)
 		opts := in.commitOptions(p.receipt)
 		opts.Name = p.name
 		result = in.commit(nil, p.upload, p.receipt, opts)
@@ -169,7 +170,7 @@ func (in *saver) finishPromotion(ctx context.Context) error {
 	return nil
 }
 
-// commitPromotion is finishPromotion for an instance that runs on. The commit voids the follower's cut, so that is offered again at once.
+// commitPromotion is finishPromotion for an instance that runs on. It spools the newest cut again at once, on its new base.
 func (in *saver) commitPromotion() {
 	writer := in.writer.Load()
 	before := writer.Head().Generation

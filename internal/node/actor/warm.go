@@ -81,7 +81,7 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	endsRound := w.stocked // The first call is followed by a round in any case.
 	head, saved, err := w.cache.StockAll(ctx)
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
-	if w.stocked = err == nil; w.stocked && !w.cache.Provisional().Follows(head) {
+	if w.stocked = err == nil; w.stocked && w.cache.After(head).Generation == 0 {
 		w.memory.update(ctx, saved, head.Spec.Memory)
 	}
 	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
@@ -141,7 +141,7 @@ func (h *Host) expire(w *warmCopy) {
 		h.mu.Unlock()
 		if cut := w.cache.Provisional(); !wanted && (kept || cut.Generation > 0) {
 			head, err := h.repo.Heads.Get(w.ctx, w.id)
-			wanted = err != nil || kept && head.State == heads.Suspended || cut.Follows(head)
+			wanted = err != nil || kept && head.State == heads.Suspended || w.cache.After(head).Generation > 0
 		}
 	}
 	h.drop(w)

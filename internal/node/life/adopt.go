@@ -15,7 +15,7 @@ const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
 // An adoption is a Start in which the worker commits the provisional cut that it has as the actor's follower.
 //
-// Beside the rebuild of that cut, it claims the head and uploads the cut. Once all have worked, it commits. If it cannot,
+// Beside the rebuild of that cut, it claims the head and uploads the cut. It commits even if the rebuild has failed, as that may work next time or elsewhere. If it cannot,
 // the actor runs from the head's generation, but only when no swap for the cut can land any more.
 type adoption struct {
 	*life
@@ -101,7 +101,7 @@ func (a *adoption) joinRebuild(r Result) {
 		a.become(Frozen)
 	}
 	switch a.step, a.aside = a.aside, nil; {
-	case a.step != nil && a.step.Kind == Upload && r.Err != nil:
+	case a.step != nil && a.step.Kind == Upload && a.cause != nil:
 		a.node.ready.Canceled = append(a.node.ready.Canceled, a.step)
 	case a.step == nil && a.cause == nil:
 		a.next()
@@ -138,10 +138,7 @@ func (a *adoption) resolveClaim(s Step, failure error) {
 
 func (a *adoption) upload(claimed heads.Head) {
 	a.plan.Epoch = claimed.Epoch
-	if a.own(claimed); a.rebuilt.Err != nil {
-		a.runFrom(claimed)
-		return
-	}
+	a.own(claimed)
 	if a.state == Starting && !a.salvages {
 		a.plan = Plan{Head: claimed, Epoch: claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true}
 		a.become(Restoring)
@@ -149,7 +146,7 @@ func (a *adoption) upload(claimed heads.Head) {
 	}
 	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
 		a.afterRebuild(func() {
-			if r.Err == nil && a.rebuilt.Err == nil {
+			if r.Err == nil {
 				a.settle(Step{Kind: Adopt})
 			} else {
 				a.runFrom(claimed)

@@ -25,7 +25,7 @@ static long blocks(int fd) {
 // A new mapping between two shared ones is replaced, together with those, by one mapping.
 static void replaces(void) {
 	char *p = map(0, 3 * MIB, MAP_SHARED, -1);
-	memset(map(0, 16 * MIB, MAP_PRIVATE, -1), 1, 16 * MIB);
+	memset(map(0, 5 * MIB, MAP_PRIVATE, -1), 1, 5 * MIB); // Enough to be tracked, and too little for a second round.
 	*map(p + MIB, MIB, MAP_PRIVATE, -1) = 1;
 	ask("ready");
 	*map(p, 3 * MIB, MAP_PRIVATE, -1) = 2;
