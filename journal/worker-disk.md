@@ -19,7 +19,7 @@ ext4's `reserved_clusters` takes free blocks from every user, at once and with n
 
 The worker counts what each volume holds, and what it owes in dirty and unfetched blocks. The largest must leave a quarter of the room, at most 16 GiB, and the smallest a quarter of that.
 Caches stop at four times a floor of 256 MiB, and the spill at the floor. Rewriting blocks while a cut is open takes no free space in the volume, so a
-block server that keeps growing near the floor ends itself. That actor alone is restored elsewhere.
+block server that kept growing near the floor ended itself, which [is fixed](bugs/a-tight-worker-disk-rolls-actors-back.md).
 
 The neighbour then counted to 355 in 45 s and lost nothing.
 

@@ -84,6 +84,8 @@ type fakeHost struct {
 
 func (h *fakeHost) Disk() (size, spare int64) { return 0, 0 }
 
+func (h *fakeHost) DiskForRestores() int64 { return 1 << 40 }
+
 func (h *fakeHost) CPU() (f engine.Features) { return f }
 
 func (h *fakeHost) Extend(lease string, deadline time.Duration) error {

@@ -99,3 +99,34 @@ func TestOnlyTheLargestActorFeelsAFullWorkerDisk(t *testing.T) {
 	c.Run("move", "large")
 	c.Run("exec", "large", "--", "sh", "-c", "head -c 32M /dev/zero >more")
 }
+
+func TestAResumeWaitsForRoomOnTheWorkersDisk(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	c.Up("--workers", "1")
+	fill := func(name string) {
+		c.Eventually(func() error { // The worker may not have seen yet that the last one's files are gone.
+			_, err := c.Try("run", "--name", name, "--disk", "1GiB", "--interval", "0", "--", "sleep", "600")
+			return err
+		})
+		c.Run("exec", name, "--", "sh", "-c", "until yes | head -c 130M >file && sync file; do sleep 0.2; done 2>/dev/null")
+		c.Checkpoint(name)
+	}
+	fill("first")
+	c.Run("suspend", "first")
+	fill("second")
+	resumed := make(chan struct{})
+	go func() {
+		defer close(resumed)
+		_, _ = c.Try("resume", "first") // It may report the refusal.
+	}()
+	if now := c.Await("first", func(a localtest.Actor) bool {
+		return a.Epoch > 1 || strings.Contains(a.LastError, "too little free disk")
+	}); now.Epoch > 1 {
+		t.Errorf("it was restored on a disk that lacks the room: %+v", now)
+	}
+	c.Run("rm", "second")
+	<-resumed
+	c.Await("first", func(a localtest.Actor) bool { return a.State == "running" })
+}

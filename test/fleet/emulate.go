@@ -126,6 +126,7 @@ func (hollowHost) Follow([]string)                                    {}
 func (hollowHost) AddPack(string, string, []byte) error               { return nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
 func (hollowHost) Disk() (size, spare int64)                          { return 0, 0 }
+func (hollowHost) DiskForRestores() int64                             { return 1 << 40 }
 func (hollowHost) Detach() error                                      { return nil }
 func (hollowHost) Note() string                                       { return "" }
 func (hollowHost) SetNote(string) error                               { return nil }

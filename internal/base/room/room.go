@@ -1,8 +1,8 @@
 // Package room shares a worker's disk, so that whoever takes most is the first to go without.
 //
 // Volumes are promised more than the disk has. As it fills, first the caches stop growing, then the
-// largest volume, then smaller ones, and last the spill of changed pages, unless that is itself among the largest. What is left after that is for
-// logs, and for blocks that are written again while a cut holds their old content.
+// largest volume, then smaller ones, and last the spill of changed pages, unless that is itself among the largest. Second copies, of blocks
+// that are written again while a cut holds their old content, stop before the small volumes do. What is left at the end is for logs.
 package room
 
 import (
@@ -63,10 +63,7 @@ func (d Disk) CheckSpill(volumes []Volume, has, n int64) error {
 
 // Share returns how many more bytes each volume may be given for now, and how many there are for further volumes.
 func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
-	free := d.Free
-	for _, v := range volumes {
-		free -= v.Owed
-	}
+	free := d.unpromised(volumes)
 	kept, largest := d.weigh(volumes) // The smallest leaves a quarter of that.
 	more = slices.Grow(more, len(volumes))
 	for _, v := range volumes {
@@ -74,4 +71,43 @@ func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
 		more = append(more, max(0, free-int64(float64(kept)*(1+3*part)/4)))
 	}
 	return more, max(0, free-kept)
+}
+
+// unpromised returns what is free once the volumes have all that they are owed. It may be negative.
+func (d Disk) unpromised(volumes []Volume) int64 {
+	free := d.Free
+	for _, v := range volumes {
+		free -= v.Owed
+	}
+	return free
+}
+
+// ForRestores returns how many bytes the files of actors that exist already may take, and still let the smallest volumes grow. It may be negative.
+func (d Disk) ForRestores(volumes []Volume) int64 {
+	kept, _ := d.weigh(volumes)
+	return d.unpromised(volumes) - kept/3
+}
+
+// A Pressure says what volumes must do without. Each includes those before it. Block servers outlive an upgrade, so the values stay.
+type Pressure uint32
+
+// The pressures.
+const (
+	Ample Pressure = iota
+	// NoImageCopies has a volume read its image's blocks without keeping them.
+	NoImageCopies
+	// NoSecondCopies has it give up a cut before it keeps both the cut's blocks and newer ones.
+	NoSecondCopies
+)
+
+// Pressure returns that on the volumes.
+func (d Disk) Pressure(volumes []Volume) Pressure {
+	kept, _ := d.weigh(volumes)
+	switch free := d.unpromised(volumes); {
+	case free < kept*2/3:
+		return NoSecondCopies
+	case free < kept+2*d.Floor():
+		return NoImageCopies
+	}
+	return Ample
 }

@@ -9,12 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // A counter is the number of bytes that have been written to a disk, plus one for each discard. The server adds
 // to it before it answers the kernel, in memory that it shares with the worker. So after a flush, the worker
 // knows whether anything has changed without waking the server.
-type counter struct{ n *atomic.Uint64 }
+type counter struct{ *sharedWords }
+
+// sharedWords is the start of that memory. A server or worker of version 5 uses only n.
+type sharedWords struct {
+	n atomic.Uint64
+	// pressure is a [room.Pressure]. The worker sets it, and so shows that it heeds voided.
+	pressure atomic.Uint32
+	// voided says that the server has given up the cut of the last mark. It is set before any of the cut's blocks change.
+	voided atomic.Bool
+}
 
 // mapCounter maps the counter in f, until the result is garbage.
 func mapCounter(f *os.File) (*counter, error) {
@@ -22,7 +32,7 @@ func mapCounter(f *os.File) (*counter, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("map the counter", err)
 	}
-	c := &counter{(*atomic.Uint64)(unsafe.Pointer(&memory[0]))}
+	c := &counter{(*sharedWords)(unsafe.Pointer(&memory[0]))}
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return c, nil
 }
@@ -36,4 +46,24 @@ func (c *counter) load() (n uint64, known bool) {
 	}
 	defer runtime.KeepAlive(c)
 	return c.n.Load(), true
+}
+
+// setPressure does nothing for the nil counter.
+func (c *counter) setPressure(p room.Pressure) {
+	if c != nil {
+		c.pressure.Store(uint32(p))
+		runtime.KeepAlive(c)
+	}
+}
+
+func (c *counter) under(p room.Pressure) bool {
+	defer runtime.KeepAlive(c)
+	return c != nil && room.Pressure(c.pressure.Load()) >= p
+}
+
+func (c *counter) setVoided(is bool) { c.voided.Store(is); runtime.KeepAlive(c) }
+
+func (c *counter) isVoided() bool {
+	defer runtime.KeepAlive(c)
+	return c != nil && c.voided.Load()
 }

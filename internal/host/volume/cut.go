@@ -176,6 +176,9 @@ func (c *Cut) change() (page.Change, error) {
 	if l.History != nil {
 		v.saved.history.Store(&l.History)
 	}
+	if !c.empty && v.changes.isVoided() {
+		return page.Change{}, ErrVoided
+	}
 	if written, err := v.written(); err == nil {
 		v.atCut.Store(written)
 	}
@@ -210,6 +213,9 @@ func (d cutData) ReadAt(p []byte, off int64) (int, error) {
 	}
 	if err = cmp.Or(err, v.Err()); err != nil {
 		return 0, err
+	}
+	if v.changes.isVoided() { // It follows the read, which is then known to have had the cut's bytes.
+		return 0, ErrVoided
 	}
 	return len(p), nil
 }

@@ -40,6 +40,7 @@ type disk struct {
 	since    changes  // since the open cut, or else the last committed one
 	cut      *changes // the open cut, if any
 	moved    blockSet // blocks of the open cut whose current slot is no longer the cut's
+	copies   uint64   // their size
 }
 
 // changes are two disjoint sets.
@@ -204,10 +205,19 @@ func (d *disk) inCut(all page.Range) (blocks page.Ranges) {
 	return blocks
 }
 
+// copiesOver reports whether a write to r would make second copies, and bring those of the open cut to over limit bytes.
+func (d *disk) copiesOver(limit uint64, r page.Range) bool {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	more := d.inCut(r).Len()
+	return more > 0 && d.copies+more > limit
+}
+
 // leaveCutLocked makes the other slots of blocks from inCut their current ones.
 func (d *disk) leaveCutLocked(blocks page.Ranges) {
 	for _, run := range blocks {
 		d.moved.add(run)
+		d.copies += run.Len()
 		for r, second := range d.second.split(run) {
 			d.second.assign(r, !second)
 		}
@@ -303,7 +313,7 @@ func (d *disk) closeCut(committed bool) (unused []page.Range) {
 		}
 	}
 	moved := d.moved.ranges()
-	d.cut, d.moved = nil, blockSet{}
+	d.cut, d.moved, d.copies = nil, blockSet{}, 0
 	for _, r := range moved {
 		unused = append(unused, d.slotsLocked(r, true)...)
 	}

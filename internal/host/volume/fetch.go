@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 const (
@@ -36,6 +37,7 @@ type fetcher struct {
 	}
 	// image is the blocks of the volume's image, and shown those that it has not saved others over.
 	image, shown page.Ranges
+	shared       *counter
 	fail         func(error) // for errors of the disk; does not return
 	done         atomic.Bool // nothing is missing any more
 	// hurried is set once the reader loses more by its misses than a load at full speed would cost it.
@@ -56,7 +58,8 @@ func (f *fetcher) read(p []byte, off uint64) error {
 	missing, err := f.disk.readLocal(p, off)
 	switch {
 	case err != nil || len(missing) == 0:
-	case len(p) < smallRead && f.hurried.Load() && len(missing.Intersect(f.shown)) == 0:
+	case len(p) < smallRead && f.hurried.Load() && len(missing.Intersect(f.shown)) == 0,
+		f.shared.under(room.NoImageCopies) && len(missing.Subtract(f.shown)) == 0:
 		err = f.readPast(p, off)
 	default:
 		for err = errRemote; errors.Is(err, errRemote); { // A fetch that is under way lacks what has since proved wrong in the mirror.
@@ -67,6 +70,7 @@ func (f *fetcher) read(p []byte, off uint64) error {
 }
 
 // readPast fills the missing blocks of p straight from the base. A load at full speed will store them, and to do so now would wait for its writes.
+// Those of the image may also lack room.
 func (f *fetcher) readPast(p []byte, off uint64) error {
 	f.stalls.count(time.Now(), 1)
 	defer func() { f.stalls.count(time.Now(), -1) }()
@@ -244,7 +248,7 @@ func (f *fetcher) putLast(p []byte, off uint64) {
 }
 
 func (f *fetcher) fill(p []byte, off uint64) {
-	if err := f.disk.fill(p, off); err != nil {
+	if err := onceThereIsRoom(func() error { return f.disk.fill(p, off) }); err != nil {
 		f.fail(err)
 	}
 }

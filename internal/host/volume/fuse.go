@@ -21,6 +21,8 @@ type diskFS struct {
 	fetcher *fetcher
 	history *history
 	changes *counter
+	// beforeWrite may wait.
+	beforeWrite func(page.Range)
 }
 
 func (fs *diskFS) mount(path string) (*fuse.Server, error) {
@@ -82,7 +84,10 @@ func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 func (fs *diskFS) Write(_ <-chan struct{}, in *fuse.WriteIn, p []byte) (uint32, fuse.Status) {
 	fs.check(in.Offset, uint64(len(p)))
 	fs.history.note(span(p, in.Offset))
-	must(fs.disk.write(p, in.Offset))
+	must(onceThereIsRoom(func() error {
+		fs.beforeWrite(span(p, in.Offset))
+		return fs.disk.write(p, in.Offset)
+	}))
 	fs.changes.add(uint64(len(p)))
 	return uint32(len(p)), fuse.OK
 }

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"maps"
 	"os"
 	"runtime/debug"
@@ -26,7 +25,6 @@ const (
 // Left to the kernel they would be written in bursts, behind which any actor's read waits.
 type hostCache struct {
 	*blockFile
-	guard growthGuard
 	// busy has a value once there has been traffic.
 	busy chan struct{}
 
@@ -41,7 +39,7 @@ type traffic struct{ reads, written int }
 func newHostCache(f *blockFile) (*hostCache, error) {
 	// The volume's file system reads ahead by itself.
 	err := os.NewSyscallError("advise on blocks", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_RANDOM))
-	return &hostCache{blockFile: f, busy: make(chan struct{}, 1), guard: growthGuard{file: f.file}, dirty: map[uint64]struct{}{}}, err
+	return &hostCache{blockFile: f, busy: make(chan struct{}, 1), dirty: map[uint64]struct{}{}}, err
 }
 
 func (c *hostCache) read(p []byte, off uint64) error {
@@ -53,7 +51,7 @@ func (c *hostCache) read(p []byte, off uint64) error {
 }
 
 func (c *hostCache) write(p []byte, off uint64) error {
-	err := cmp.Or(c.blockFile.write(p, off), c.guard.note(len(p)))
+	err := c.blockFile.write(p, off)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wakeLocked()

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -51,36 +51,53 @@ func reservePath(loop int) string { return fmt.Sprintf("/sys/fs/ext4/loop%d/rese
 // Trim gives the host back the blocks that the actor has freed, as [Volume.Prepare] does.
 func (v *Volume) Trim(ctx context.Context) error { return v.trim(ctx) }
 
-// A growthGuard ends a volume that would fill the host's disk, before its neighbours' writes fail too.
-// [Volume.Withhold] stops new files long before, but not the second copies of blocks that are written again.
-type growthGuard struct {
-	file *os.File
+// SetPressure tells the block server what to do without. [Volume.Withhold] stops only new files.
+func (v *Volume) SetPressure(p room.Pressure) { v.changes.setPressure(p) }
 
-	mu      sync.Mutex
-	written int   // since the last look
-	held    int64 // when the disk was first seen to be short, or zero
+// ErrVoided fails a cut that the block server has given up. The next one includes its changes.
+var ErrVoided = errors.New("the worker's disk has no room for both this checkpoint's blocks and the actor's newer ones: remove files, or move it")
+
+const (
+	// Under pressure, a write waits firstPatience for a cut that has its blocks, and twice as long after each cut
+	// that was given up since the last commit, up to lastPatience. So the actor is still saved now and then.
+	firstPatience, lastPatience = 2 * time.Second, time.Minute
+	// fullPatience is how long a volume waits for any room on the host's disk before it fails.
+	fullPatience = 20 * time.Second
+	roomPoll     = 10 * time.Millisecond
+)
+
+// makeRoom returns once r may be written. If that takes second copies for which there is no room, the open cut must end first.
+// The few copies of a small cut are always allowed.
+func (c *control) makeRoom(r page.Range) {
+	for began := time.Now(); c.changes.under(room.NoSecondCopies); time.Sleep(roomPoll) {
+		if c.yieldCut(r, time.Since(began)) {
+			return
+		}
+	}
 }
 
-// note counts n bytes that have been written.
-func (g *growthGuard) note(n int) error {
-	const lookEvery = 2 << 20
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.written += n; g.written < lookEvery {
-		return nil
+// yieldCut gives up the open cut if a write to r has waited long enough for it, and reports whether the write may go on.
+func (c *control) yieldCut(r page.Range, waited time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.disk.copiesOver(smallCut, r) {
+		return true
 	}
-	g.written = 0
-	disk := room.Of(g.file.Name())
-	var st unix.Stat_t
-	if disk.Free >= 2*disk.Floor() || unix.Fstat(int(g.file.Fd()), &st) != nil {
-		g.held = 0
-		return nil
+	patience := max(c.patience, firstPatience)
+	if waited < patience {
+		return false
 	}
-	if g.held == 0 {
-		g.held = st.Blocks * 512
+	c.patience = min(2*patience, lastPatience)
+	c.changes.setVoided(true)
+	must(c.disk.release(false))
+	return true
+}
+
+// onceThereIsRoom repeats store while the host's disk is full, as caches and cuts then give theirs back.
+func onceThereIsRoom(store func() error) error {
+	for began := time.Now(); ; time.Sleep(roomPoll) {
+		if err := store(); !errors.Is(err, unix.ENOSPC) || time.Since(began) > fullPatience {
+			return err
+		}
 	}
-	if st.Blocks*512-g.held > disk.Floor() {
-		return errors.New("the host's disk is full, and this volume kept growing")
-	}
-	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -64,9 +65,17 @@ func serve() {
 	early, recent := parseHistory(c.History)
 	fs := &diskFS{disk: newDisk(uint64(c.Size), cache, c.Present), history: newHistory(recent)}
 	ctl := &control{diskFS: fs}
+	fs.beforeWrite = ctl.makeRoom
+	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
+	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
+	shared, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", ctl.counterFD), os.O_RDWR, 0)
+	must(err)
+	fs.changes, err = mapCounter(shared)
+	must(errors.Join(err, shared.Close()))
+
 	f := &fetcher{
 		disk: fs.disk, base: &customer{dir: c.Dir, stuck: ctl.freeWorker}, image: c.Image, shown: c.Shown,
-		fail: die, inFlight: map[uint64]chan struct{}{},
+		fail: die, shared: fs.changes, inFlight: map[uint64]chan struct{}{},
 	}
 	fs.fetcher = f
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
@@ -80,13 +89,6 @@ func serve() {
 	time.AfterFunc(c.LoadAfter, ctl.load)
 	go f.hurryWhenStarved(ctl.load)
 	go func() { die(cache.tend()) }()
-
-	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
-	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
-	shared, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", ctl.counterFD), os.O_RDWR, 0)
-	must(err)
-	fs.changes, err = mapCounter(shared)
-	must(errors.Join(err, shared.Close()))
 
 	// The mount is in this process's own namespace, and goes when the process does.
 	var mount *fuse.Server
@@ -126,11 +128,12 @@ type control struct {
 	load      func()
 	counterFD int
 
-	mu      sync.Mutex // guards what follows
-	current *wire
-	marks   int
-	marked  uint64 // the counter when the oldest change of the open cut was still to come
-	last    uint64 // and at the last mark
+	mu       sync.Mutex // guards what follows
+	current  *wire
+	marks    int
+	marked   uint64        // the counter when the oldest change of the open cut was still to come
+	last     uint64        // and at the last mark
+	patience time.Duration // See firstPatience.
 }
 
 // freeWorker ends the volume for the sake of a killed worker that may be waiting for it. Most likely that
@@ -152,6 +155,7 @@ func (c *control) accept(l net.Listener) {
 			c.current.Close()
 		}
 		c.current = newWire(conn)
+		c.changes.setPressure(room.Ample) // This worker may be of a release that would not notice a voided cut.
 		must(c.disk.release(false))
 		go c.serve(c.current)
 		c.mu.Unlock()
@@ -188,7 +192,7 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 	answer.Resaves, answer.ResavesDiscards = true, true
 	if r == requestCommit || r == requestCommitAndMark {
 		must(c.disk.release(true))
-		c.marked = c.last
+		c.marked, c.patience = c.last, 0
 	}
 	switch r {
 	case requestStatus, requestCommit:
@@ -199,6 +203,7 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 		c.load()
 	case requestMark, requestCommitAndMark:
 		must(c.disk.mark())
+		c.changes.setVoided(false)
 		c.last, _ = c.changes.load()
 		c.marks++
 		if due := c.history.seal(); !due && c.last-c.marked <= smallCut {
@@ -220,6 +225,9 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 }
 
 func (c *control) layout() (layout, error) {
+	if c.changes.isVoided() { // An error would fail the volume.
+		return layout{}, nil
+	}
 	l, err := c.disk.layout()
 	c.fetcher.coverImage(&l)
 	return l, err

@@ -26,9 +26,9 @@ const fastest, longestLook = 8e9, 2 * time.Second
 
 // disk is the instances that share the worker's disk. See journal/worker-disk.md.
 type disk struct {
-	joined                chan struct{}
-	size, spare, mirrored atomic.Int64
-	volumes               atomic.Value // the []room.Volume of the last look
+	joined                             chan struct{}
+	size, spare, mirrored, forRestores atomic.Int64
+	volumes                            atomic.Value // the []room.Volume of the last look
 	// short is when caches last had to give their room back, or nil.
 	short atomic.Pointer[time.Time]
 
@@ -67,6 +67,17 @@ func (h *Host) Disk() (size, spare int64) {
 	return h.disk.size.Load(), h.disk.spare.Load() + h.disk.mirrored.Load()
 }
 
+// DiskForRestores returns how large the files of an actor that is restored here may be. Mirrors and warm copies give way to those.
+func (h *Host) DiskForRestores() int64 {
+	left := h.disk.forRestores.Load() + h.disk.mirrored.Load()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.warm {
+		left += int64(w.followed + w.kept)
+	}
+	return left
+}
+
 // shareDisk keeps the volumes, which are promised more than there is, from filling the disk.
 func (h *Host) shareDisk() {
 	for {
@@ -103,7 +114,10 @@ func (h *Host) limitVolumes() (spare int64) {
 	h.disk.volumes.Store(volumes)
 	h.disk.size.Store(d.Size)
 	h.disk.spare.Store(spare)
+	h.disk.forRestores.Store(d.ForRestores(volumes))
+	pressure := d.Pressure(volumes)
 	for i, in := range instances {
+		in.volume.SetPressure(pressure)
 		if in.throwaway { // It gets only what no actor needs, and that also holds for the blocks that it fetches.
 			if more[i] = max(0, spare-d.Floor()) / throwaways; spare == 0 && usages[i].Held > leastThrowaway {
 				in.cancel(errors.New("the worker's disk has no room for the actor's saved files"))

@@ -70,6 +70,8 @@ type life struct {
 	retryAt time.Duration
 	// reserved is the memory that is kept for its rebuild.
 	reserved int64
+	// reservedDisk is the same for its files, until it runs.
+	reservedDisk int64
 }
 
 // An instance is what is known of one, from its Rebuild to its End.
@@ -101,6 +103,9 @@ func (l *life) become(s State) {
 	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy() || l.node.cordon != 0
 	if l.state = s; s != Restoring {
 		l.reserved = 0
+	}
+	if s != Restoring && s != Frozen {
+		l.reservedDisk = 0
 	}
 }
 

@@ -27,6 +27,8 @@ import (
 type Node struct {
 	// Room, if not nil, returns the bytes of memory that are left beside the instances which have been rebuilt.
 	Room func() int64
+	// DiskRoom, if not nil, returns the bytes for files that are left beside the instances which run.
+	DiskRoom func() int64
 
 	self          heads.Owner
 	now, deadline time.Duration

@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -19,19 +20,30 @@ func (n *Node) refusal() error {
 	return n.fault
 }
 
-// reserve keeps memory for the newest generation of h until that is rebuilt, or until the order ends.
+// reserve keeps memory for the newest generation of h until that is rebuilt, and disk until it runs, or both until the order ends.
 // It returns why the actor should rather go elsewhere, if it should.
 func (l *life) reserve(h heads.Head) error {
-	n, need := l.node, h.Footprint.Memory
-	if l.state == Frozen || n.Room == nil || need == 0 {
+	n := l.node
+	if l.state == Frozen {
 		return n.refusal()
 	}
-	room := n.Room()
-	for _, other := range n.actors {
-		room -= other.reserved
+	return cmp.Or(
+		l.reserveOf("memory", h.Footprint.Memory, n.Room, func(l *life) *int64 { return &l.reserved }),
+		l.reserveOf("disk", h.Footprint.Disk, n.DiskRoom, func(l *life) *int64 { return &l.reservedDisk }),
+		n.refusal())
+}
+
+// reserveOf keeps need bytes of one resource, of which each instance has its share, and fails if they do not fit. Room may be nil.
+func (l *life) reserveOf(resource string, need int64, room func() int64, share func(*life) *int64) error {
+	if room == nil || need == 0 {
+		return nil
 	}
-	if l.reserved = need; room < need {
-		return fmt.Errorf("too little free memory: it needs %d MiB, and %d are left", need>>20, max(room, 0)>>20)
+	left := room()
+	for _, other := range l.node.actors {
+		left -= *share(other)
 	}
-	return n.refusal()
+	if *share(l) = need; left < need {
+		return fmt.Errorf("too little free %s: it needs %d MiB, and %d are left", resource, need>>20, max(left, 0)>>20)
+	}
+	return nil
 }

@@ -39,6 +39,8 @@ type Host interface {
 	Admitted(id, lease string) bool
 	CPU() engine.Features
 	Disk() (size, spare int64)
+	// DiskForRestores returns how large the files of an actor that is restored here may be.
+	DiskForRestores() int64
 	// Detach lets go of every instance, for the next worker to recover. It may take many seconds.
 	Detach() error
 }
@@ -164,6 +166,8 @@ func (h *realHost) Detach() (err error) {
 }
 
 func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
+
+func (h *realHost) DiskForRestores() int64 { return h.actors.DiskForRestores() }
 
 func (h *realHost) CPU() engine.Features { return h.actors.Features() }
 

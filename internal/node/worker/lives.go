@@ -40,7 +40,7 @@ func newLives(w *worker) *lives {
 		worker: w, storm: newStorm(), peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
-	l.node.Room = l.room
+	l.node.Room, l.node.DiskRoom = l.room, func() int64 { return w.host.DiskForRestores() }
 	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
 	return l
 }
