@@ -59,7 +59,7 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 		return stall.Do(func() error { watch(e); return nil })
 	})
 	if err == nil {
-		c.free(ctx, &v1.AttachCommandRequest{Name: req.Name, Id: req.Id, Cursor: cursor, Started: ended}, !req.Ephemeral)
+		c.free(ctx, &v1.AttachCommandRequest{Name: req.Name, Id: req.Id, Cursor: cursor, Started: ended, Durable: req.Durable}, !req.Ephemeral)
 	}
 	return r, err
 }
@@ -70,7 +70,7 @@ func (c *Client) free(ctx context.Context, end *v1.AttachCommandRequest, named b
 		return c.commands.AttachCommand(ctx, connect.NewRequest(end))
 	}
 	for range maxUnfreed {
-		_, err := call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: end.Name, Id: end.Id, Started: end.Started})
+		_, err := call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: end.Name, Id: end.Id, Started: end.Started, ForGood: named && end.Durable})
 		if !named || connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			return // The actor drops old output by itself.
 		}

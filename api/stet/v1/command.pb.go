@@ -325,7 +325,10 @@ type CommandRequest struct {
 	// spare nohup jobs. See journal/abandoned-commands.md.
 	HangUp bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
 	// As in AttachCommandRequest.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=started,proto3" json:"started,omitempty"`
+	// For RemoveCommand: the answer waits for a checkpoint, so that no failover brings the command back.
+	// It is off because that takes longer. Set it if the id will be used again. See journal/bugs/a-freed-command-comes-back.md.
+	ForGood       bool `protobuf:"varint,20,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +396,13 @@ func (x *CommandRequest) GetStarted() *timestamppb.Timestamp {
 		return x.Started
 	}
 	return nil
+}
+
+func (x *CommandRequest) GetForGood() bool {
+	if x != nil {
+		return x.ForGood
+	}
+	return false
 }
 
 type AttachCommandRequest struct {
@@ -1089,14 +1099,15 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1d\n" +
 	"\n" +
 	"all_output\x18\x0e \x01(\bR\tallOutput\x123\n" +
-	"\atimeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xa2\x01\n" +
+	"\atimeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xbd\x01\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x17\n" +
 	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\x124\n" +
-	"\astarted\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xb8\x01\n" +
+	"\astarted\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x19\n" +
+	"\bfor_good\x18\x14 \x01(\bR\aforGood\"\xb8\x01\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

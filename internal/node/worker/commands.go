@@ -384,7 +384,7 @@ func (w commandService) RemoveCommand(ctx context.Context, req *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(before), r.secure(ctx, false)
+	return connect.NewResponse(before), r.secure(ctx, req.Msg.ForGood)
 }
 
 // onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.

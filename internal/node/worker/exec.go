@@ -138,6 +138,9 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 		case <-a.done:
 			// If the actor has left, the caller comes again or the command is retired there.
 			if (a.command.Background || a.running.Commands().Remove(a.command) == nil) && a.confirms {
+				if err := a.running.secure(ctx, a.durable); err != nil { // A failover would give its result to the next user of the name.
+					return err
+				}
 				return a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Freed{Freed: true}})
 			}
 		case <-ctx.Done():
