@@ -224,6 +224,21 @@ await test("hosts and feed", async () => {
   }
 });
 
+await withSandbox("a flowing stream, input around a pause, and a failure's lost output", async (sandbox) => {
+  await sandbox.files.write("flowing", Readable.from(["a", "b"]).on("data", () => undefined));
+  assert.equal(await sandbox.files.read("flowing"), "ab");
+  const cat = await sandbox.commands.run("cat", { background: true, stdin: true });
+  await sandbox.pause();
+  await assert.rejects(cat.sendStdin("refused"));
+  await sandbox.resume();
+  await cat.sendStdin("taken");
+  await cat.closeStdin();
+  assert.equal((await cat.wait()).stdout, "taken");
+  const loud = await sandbox.commands.run("head -c 30M /dev/zero; touch done; exit 1", { background: true });
+  await sandbox.commands.run("until [ -e done ]; do sleep .05; done");
+  await assert.rejects(loud.wait(), { exitCode: 1, truncated: true });
+});
+
 await withSandbox("saved states", async (sandbox) => {
   await sandbox.commands.run("python3 -m http.server 8000", { background: true });
   await sandbox.commands.run("until curl -s localhost:8000; do sleep .05; done");

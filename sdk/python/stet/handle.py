@@ -40,7 +40,7 @@ class CommandExitException(SandboxException):
 
     def __init__(self, result: CommandResult) -> None:
         super().__init__("exit", f"the command exited with code {result.exit_code}: {result.stderr[-500:]}")
-        self.stdout, self.stderr, self.exit_code = result.stdout, result.stderr, result.exit_code
+        self.stdout, self.stderr, self.exit_code, self.truncated = result.stdout, result.stderr, result.exit_code, result.truncated
 
 
 @dataclass(frozen=True)

@@ -53,10 +53,11 @@ export class CommandExitError extends SandboxError {
   readonly stdout: string;
   readonly stderr: string;
   readonly exitCode: number;
+  readonly truncated: boolean;
 
   constructor(result: CommandResult) {
     super("exit", `the command exited with code ${String(result.exitCode)}: ${result.stderr.slice(-500)}`);
-    [this.stdout, this.stderr, this.exitCode] = [result.stdout, result.stderr, result.exitCode];
+    [this.stdout, this.stderr, this.exitCode, this.truncated] = [result.stdout, result.stderr, result.exitCode, result.truncated];
   }
 }
 
@@ -183,14 +184,19 @@ export class CommandHandle {
   }
 
   /**
-   * Writes take turns, and all fail after one has. Each goes at the end, unless a failover has undone what came before.
+   * Writes take turns, and all fail after one has. A refusal, as in a pause, fails only those that wait behind it.
+   * Each goes at the end, unless a failover has undone what came before.
    * @internal
    */
   write(fields: object): Promise<unknown> {
-    return (this.writing = this.writing.then(async () => {
+    const written = (this.writing = this.writing.then(async () => {
       const request = { ...this.which, requestId: newId(), offset: this.input, ...fields };
       this.input = Number((await call<Pick<Command, "stdinOffset">>(this.target, "WriteCommand", request)).stdinOffset ?? 0);
     }));
+    written.catch((error: unknown) => {
+      if (this.writing === written && error instanceof SandboxError && error.code === "failed_precondition") this.writing = Promise.resolve();
+    });
+    return written;
   }
 
   /**

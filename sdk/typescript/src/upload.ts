@@ -1,6 +1,7 @@
 import { type FileHandle, open, unlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { PassThrough, Readable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { promisify, types } from "node:util";
 import { createGzip, gzip } from "node:zlib";
@@ -16,12 +17,20 @@ export type FileData = string | ArrayBuffer | ArrayBufferView | Blob | AsyncIter
 
 type Contents = Uint8Array | AsyncIterable<Uint8Array>;
 
-/** Refuses what is no file's contents. */
+/** Takes hold of a stream, which Node may otherwise let flow, or drain, while nobody reads it. */
+function held(stream: Readable): Readable {
+  const buffer = new PassThrough({ objectMode: true });
+  pipeline(stream, buffer).catch(() => undefined); // A failure reaches the reader.
+  return buffer;
+}
+
+/** Refuses what is no file's contents. It must be called in the tick in which the data was given. */
 export async function contentsOf(data: unknown): Promise<Contents> {
   if (typeof data === "string") return Buffer.from(data);
   if (ArrayBuffer.isView(data)) return new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
   if (types.isAnyArrayBuffer(data)) return new Uint8Array(data);
   if (data instanceof Blob) return new Uint8Array(await data.arrayBuffer());
+  if (data instanceof Readable) return held(data);
   if (typeof data === "object" && data && Symbol.asyncIterator in data) return data as AsyncIterable<Uint8Array>;
   return refuse("a file's contents must be a string, bytes, a Blob or a stream");
 }
