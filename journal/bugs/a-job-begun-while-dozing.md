@@ -8,6 +8,8 @@
 
 **Fix.** The last look also compares the time that is needed with the one that was told, and otherwise calls the suspension off.
 
+The tester's script had stopped showing it, since its server's own timer now keeps the actor awake. The cause was still there.
+
 **Cost.** Such an actor falls asleep at the next attempt.
 
 **Test.** `TestAJobThatBeginsWhileDozingCallsTheSleepOff`.

@@ -308,6 +308,9 @@ func testBadInput(_ *localtest.Cluster, u user) {
 	for _, size := range []int{10, 5 << 20} {
 		form.want("POST /files?path=kept", "--b\r\nContent-Disposition: form-data; name=file\r\n\r\n"+strings.Repeat("x", size), 400, "unexpected EOF")
 	}
+	const part = "--b\r\nContent-Disposition: form-data; name=file\r\n\r\n"
+	form.want("POST /files?path=one", part+"first\r\n"+part+"second\r\n--b--\r\n", 400, "several files")
+	u.want("GET /files?path=one", "", 200, "first")
 	u.want("GET /files?path=kept", "", 200, "whole")
 	if n := strings.Count(u.want("GET /v2/sandboxes", "", 200, ""), "sandboxID"); n != 1 {
 		u.t.Fatalf("there are %d sandboxes", n)

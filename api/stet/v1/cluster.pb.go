@@ -2223,7 +2223,9 @@ type Route struct {
 	// It is suspended, and Locate wakes it.
 	Asleep bool `protobuf:"varint,14,opt,name=asleep,proto3" json:"asleep,omitempty"`
 	// Whose actor it is. A gateway shares its places by that.
-	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The hash of its ID, if it is a sandbox of E2B's protocol.
+	SandboxHash   []byte `protobuf:"bytes,110,opt,name=sandbox_hash,json=sandboxHash,proto3" json:"sandbox_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2307,13 @@ func (x *Route) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *Route) GetSandboxHash() []byte {
+	if x != nil {
+		return x.SandboxHash
+	}
+	return nil
 }
 
 type WatchRoutesResponse struct {
@@ -3319,7 +3328,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\tR\amembers\"\x14\n" +
-	"\x12WatchRoutesRequest\"\xfa\x01\n" +
+	"\x12WatchRoutesRequest\"\x9d\x02\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x1a.stet.v1.Route.TokensEntryR\x06tokens\x12\x18\n" +
@@ -3327,7 +3336,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04rest\x18\x05 \x01(\tR\x04rest\x12\x16\n" +
 	"\x06asleep\x18\x0e \x01(\bR\x06asleep\x12\x16\n" +
-	"\x06tenant\x18\x0f \x01(\tR\x06tenant\x1a9\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\x12!\n" +
+	"\fsandbox_hash\x18n \x01(\fR\vsandboxHash\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"q\n" +

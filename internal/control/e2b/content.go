@@ -116,7 +116,9 @@ func eachUpload(r *http.Request, write func(path string, contents io.Reader) err
 		} else if part.FormName() != "file" {
 			continue
 		}
-		count++
+		if count++; count > 1 && named != "" {
+			return invalid("the form has several files for the one path %.80q: only the first was written", named)
+		}
 		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")) // FileName would drop the directories.
 		if err := write(cmp.Or(named, disposition["filename"]), part); err != nil {
 			return err

@@ -248,7 +248,8 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 	first, mode := &v1.UpdateRequest{MemoryBytes: s.memory(), Cpus: s.cpus()}, rebootsLabel
 	switch {
 	case b.actor.Expires != nil && b.actor.Spec.SuspendAtExpiry:
-		first.Lifetime, mode = withStartTime(left), timeoutRebootsLabel
+		// It has time to start, and no more than a call that wakes it meanwhile would give it.
+		first.Lifetime, mode = durationpb.New(max(left.AsDuration(), defaultTimeout*time.Second)), timeoutRebootsLabel
 	case b.actor.Expires != nil || b.actor.Spec.Lifetime.AsDuration() == 0:
 		first.Lifetime = &durationpb.Duration{} // Stet's own API or an older release has suspended it, so a lifetime would start at once.
 	default:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/hmac"
 	"crypto/tls"
 	"encoding/json"
 	"io"
@@ -32,6 +33,9 @@ var errNoController = refusal{http.StatusServiceUnavailable, "no controller answ
 // sandboxPortKey holds the published port that a request's host name stands for.
 type sandboxPortKey struct{}
 
+// resumeKey holds what resumes a request's sandbox, if any use does, and reports whether that runs.
+type resumeKey struct{}
+
 // e2bHosts serves the host names that E2B's packages compute, and leaves all others to next.
 type e2bHosts struct {
 	*gateway
@@ -40,7 +44,7 @@ type e2bHosts struct {
 	asking   chan struct{}
 
 	portsMu sync.Mutex
-	ports   map[string]wire.Port // By label.
+	ports   map[string]wire.Port // By label. The routes of a leader of version 5 have no hashes.
 }
 
 func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -56,7 +60,11 @@ func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		e.toController(w, r)
 	default:
 		if t, ok := e.open(w, r, label); ok {
-			e.next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sandboxPortKey{}, t)))
+			ctx := context.WithValue(r.Context(), resumeKey{}, func(ctx context.Context) bool {
+				status, _, err := e.ask(ctx, label)
+				return err == nil && status == http.StatusOK
+			})
+			e.next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, sandboxPortKey{}, t)))
 		}
 	}
 }
@@ -109,6 +117,10 @@ func (c rotating) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // open returns the port with a label, or else answers the request. Only a controller can publish it, or wake its sandbox.
 func (e *e2bHosts) open(w http.ResponseWriter, r *http.Request, label string) (t wire.Port, ok bool) {
+	port, id, _ := address.ParseSandboxLabel(label)
+	if route := e.route(id.Actor); route != nil && route.rest == "" && route.tokens[port] != "" && hmac.Equal(route.sandboxHash, id.Hash()) {
+		return wire.Port{Actor: id.Actor, Number: port, Secret: route.tokens[port]}, true
+	}
 	e.portsMu.Lock()
 	t, ok = e.ports[label]
 	e.portsMu.Unlock()

@@ -1,9 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+
+	"github.com/stet-run/stet/internal/control/e2b/address"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 func TestACreationInDoubtIsNotRepeated(t *testing.T) {
@@ -13,5 +18,25 @@ func TestACreationInDoubtIsNotRepeated(t *testing.T) {
 		if got := w.Header().Get("Should-Retry"); got != want {
 			t.Errorf("%s has Should-Retry %q, want %q", path, got, want)
 		}
+	}
+}
+
+func TestASandboxsPublishedPortOpensWithoutAController(t *testing.T) {
+	id := address.SandboxID{Name: "sbx" + strings.Repeat("a", address.NameDigits), Actor: strings.Repeat("1", 20), Secret: strings.Repeat("2", 20)}
+	e := &e2bHosts{gateway: &gateway{routes: map[string]*route{id.Actor: {tokens: map[uint32]string{80: "token"}, sandboxHash: id.Hash()}}}}
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	if port, ok := e.open(httptest.NewRecorder(), httptest.NewRequestWithContext(gone, http.MethodGet, "/", nil), "80-"+id.String()); !ok || port.Secret != "token" {
+		t.Errorf("got %+v", port)
+	}
+}
+
+func TestARequestThatMeetsAPauseResumesItsSandbox(t *testing.T) {
+	g := &gateway{routes: map[string]*route{"a": {tokens: map[uint32]string{80: "token"}, rest: "suspended"}}}
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	resume := func(context.Context) bool { leave(); return true }
+	if err := g.hold(context.WithValue(ctx, resumeKey{}, resume), wire.Port{Actor: "a", Number: 80, Secret: "token"}, nil); ctx.Err() == nil {
+		t.Errorf("it ended with %v, and asked for no resumption", err)
 	}
 }

@@ -143,6 +143,7 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 	began := time.Now()
 	var refusedAt time.Time
 	runs := false // The leader has said so.
+	resume, _ := ctx.Value(resumeKey{}).(func(context.Context) bool)
 	for tries := 0; ; tries++ {
 		r, waited := g.route(t.Actor), time.Since(began)
 		var replaced chan struct{}
@@ -155,6 +156,9 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 		case admitted && r.asleep:
 			replaced = r.replaced
 			r.wake()
+		case admitted && r.rest != "" && resume != nil: // Its sandbox was being paused as the request came.
+			runs, resume = resume(ctx), nil
+			began = time.Now()
 		case !admitted || r.rest != "": // The routes may be behind, so only the leader can deny a URL.
 			if waited > newsHold && !runs {
 				err := g.askLeader(ctx, t)

@@ -21,9 +21,10 @@ import (
 
 // A route is what was last heard of an actor. It is replaced, never changed.
 type route struct {
-	tokens map[uint32]string
-	tenant string
-	rest   string
+	tokens      map[uint32]string
+	tenant      string
+	rest        string
+	sandboxHash []byte
 	// place is where it last ran, or nil.
 	place    *place
 	replaced chan struct{}
@@ -149,7 +150,7 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 }
 
 func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
-	next := &route{tokens: r.Tokens, tenant: r.Tenant, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
+	next := &route{tokens: r.Tokens, tenant: r.Tenant, sandboxHash: r.SandboxHash, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
 	if r.Asleep {
 		next.wake = g.waker(ctx, r.Id)
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
@@ -28,7 +29,7 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), SuspendAtExpiry: v.Spec.SuspendAtExpiry, Labels: v.Spec.Labels,
 		},
 		Shared: v.Spec.Shared, Asleep: fellAsleep(v.Record),
-		SandboxSecret: portToken(v.Spec.URLSecret, 0)[:20], // No port has that number.
+		SandboxSecret: sandboxSecret(v.Spec),
 	}
 	if v.Spec.Outbound != nil {
 		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Rules()}
@@ -53,6 +54,9 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 	}
 	return a
 }
+
+// sandboxSecret is the token of a port that no actor has.
+func sandboxSecret(a spec.Actor) string { return portToken(a.URLSecret, 0)[:20] }
 
 // portToken is the secret in the URL of one port. It tells nothing of another's.
 func portToken(secret string, port int) string {

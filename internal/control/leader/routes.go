@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -100,6 +102,9 @@ func (rs Routes) routeOf(v placement.View) *v1.Route {
 	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: rs.t.wakesOnUse(v), Tenant: spec.Tenant(v.Spec.Name)}
 	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
 		r.Rest = string(v.Phase)
+	}
+	if name := spec.Bare(v.Spec.Name); strings.HasPrefix(name, address.SandboxPrefix) && len(v.Spec.Ports) > 0 {
+		r.SandboxHash = address.NewSandboxID(name, v.ID, sandboxSecret(v.Spec)).Hash()
 	}
 	if v.State != placement.StateRemoving {
 		for _, port := range v.Spec.Ports {

@@ -3,6 +3,7 @@ package address
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/http"
@@ -60,6 +61,12 @@ func ParseSandboxID(text string) (SandboxID, bool) {
 	}
 	name, rest, _ := strings.Cut(text, "-")
 	return SandboxID{name, rest[:20], rest[20:]}, true
+}
+
+// Hash lets a gateway check an ID without knowing it.
+func (id SandboxID) Hash() []byte {
+	sum := sha256.Sum256([]byte(id.String()))
+	return sum[:16]
 }
 
 // Public leaves out the secret.
