@@ -72,7 +72,7 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 				target := rapid.SampledFrom(a.Head().Kept).Draw(t, "target").Generation
 				released, err := repo.Heads.Claim(bg, a.Head(), heads.Owner{}, false)
 				must(t, err)
-				released.RollbackID++
+				released.RollbackID = released.NextGeneration() // No two wishes share one.
 				h, err := repo.Heads.Rollback(bg, released, target)
 				must(t, err)
 				if again, err := repo.Heads.Rollback(bg, h, target); err != nil || again.Generation != h.Generation {
