@@ -82,9 +82,10 @@ func testCommands(_ *localtest.Cluster, u user) {
 
 func testCleanUp(c *localtest.Cluster, u user) {
 	u = u.create(`{"envVars":{"PATH":"/opt/venv/bin"}}`)
-	for range 2 { // The second round finds a sleep only if the sandbox has outlived the first.
-		c.Run("exec", "cleanup/"+u.actor(), "--", "/bin/bash", "-c", `PATH=/usr/bin:/bin; cd /proc; until grep -qsx sleep [0-9]*/comm; do :; done
-			kill -9 $({ grep -lsxE 'sleep|sh' [0-9]*/comm; grep -las 'sl[e]ep.inf' [0-9]*/cmdline; } | cut -d/ -f1 | sort -u)`)
+	for range 2 { // The second round runs only if the sandbox has outlived the first.
+		c.Run("exec", "cleanup/"+u.actor(), "--", "/bin/bash", "-c", `PATH=/usr/bin:/bin; cd /proc
+			for pid in $(grep -lsxE 'sleep|sh' [0-9]*/comm | cut -d/ -f1); do kill -9 $pid; done
+			kill -TERM -1; true`)
 	}
 	c.Run("checkpoint", "cleanup/"+u.actor())
 }

@@ -31,8 +31,8 @@ const (
 	maxForks                 = 100
 )
 
-// keepAliveScript is a sandbox's program. It outlives a clean-up of shells or of sleep, by name or by command line.
-const keepAliveScript = `trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done`
+// keepAliveScript is a sandbox's program. It waits on a pipe of its own, and outlives a clean-up of shells or of sleep.
+const keepAliveScript = `trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done`
 
 // addUser makes the default user, unless there is one, and lets it use sudo.
 const addUser = `if ! grep -qs ^user: /etc/passwd; then

@@ -14,8 +14,8 @@ from .files import Filesystem
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
 
-# The default program outlives a clean-up of shells or of sleep, by name or by command line.
-_KEEP_ALIVE = 'trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done'
+# The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep.
+_KEEP_ALIVE = 'trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done'
 
 
 def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, metadata: Mapping[str, str] | None, outbound: Sequence[str] | None) -> Message:

@@ -105,8 +105,8 @@ interface Actor {
   expires?: string;
 }
 
-/** The default program outlives a clean-up of shells or of sleep, by name or by command line. */
-const keepAlive = 'trap "" HUP INT QUIT TERM USR1 USR2; PATH=$PATH:/usr/bin:/bin; printf stet-keep >/proc/self/comm; while "sl"eep infinity; [ $? -gt 128 ]; do :; done';
+/** The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep. */
+const keepAlive = 'trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done';
 
 function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, created, expires }: Actor): SandboxInfo {
   const metadata = spec?.labels ?? {};
