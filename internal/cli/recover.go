@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,7 @@ doubt is fenced, and goes on from its newest surviving generation, with its epoc
 and generation at least a million higher.`
 
 func (a *app) recoverStore() *cobra.Command {
-	var accept bool
+	var accept, vouch bool
 	cmd := &cobra.Command{
 		Use: "recover", Short: "Rebuild a store that has lost most of an object's disks, or comes from a backup", Args: arguments(0, 0),
 		Long: `Rebuild the parts of the store that have lost two of their three disks, from the
@@ -63,6 +64,9 @@ It needs STET_DIR, and is safe to repeat.
 				return err
 			}
 			defer admin.Close()
+			if vouch {
+				return a.vouchForDisks(ctx, admin, s3.Endpoints)
+			}
 			addr, damage, err := assess(ctx, admin, s3.Endpoints)
 			if err != nil {
 				return err
@@ -101,7 +105,27 @@ It needs STET_DIR, and is safe to repeat.
 	// This reopens groups that are left with one copy. It is off because it gives up for good
 	// what only the lost disks held. Turn it on once neither disk can come back. See journal/store-recovery.md.
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "do it; without this, only say what is at stake")
+	// This ends the wait of rebooted nodes for an absent one. It is off because a snapshot of a machine would then lose writes unnoticed.
+	// Turn it on when that one cannot come back soon. See journal/bugs/an-empty-start-vouched-for-old-disks.md.
+	cmd.Flags().BoolVar(&vouch, "vouch", false, "only state that no store disk is a snapshot that was put back, so that rebooted nodes wait for no absent one")
+	cmd.MarkFlagsMutuallyExclusive("accept-loss", "vouch")
 	return cmd
+}
+
+// vouchForDisks tells every node that answers. Those that do not are what the others wait for.
+func (a *app) vouchForDisks(ctx context.Context, admin *store.Admin, endpoints []string) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	names, failures := make([]string, len(endpoints)), make([]error, len(endpoints))
+	var calls sync.WaitGroup
+	for i, url := range endpoints {
+		calls.Go(func() { names[i], failures[i] = admin.Vouch(ctx, strings.TrimPrefix(url, "https://")) })
+	}
+	calls.Wait()
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) == 0 {
+		return errors.Join(errors.New("no store node that answers waits for that: 'stet node ls' says what each needs"), errors.Join(failures...))
+	}
+	return a.say(map[string][]string{"vouched": names}, "vouched for the disks of %s", printable(strings.Join(names, ", ")))
 }
 
 // A recovery is what was done to the store.

@@ -105,3 +105,9 @@ func (a *Admin) Rebuild(ctx context.Context, addr string) (d rebuild.Damage, err
 func (a *Admin) Reopen(ctx context.Context, addr string, d rebuild.Damage) error {
 	return a.call(ctx, addr, rebuild.ReopenPath, slices.Collect(maps.Keys(d.Survivors)), nil)
 }
+
+// Vouch tells the node at an S3 address that its disk is no snapshot that was put back. It returns the node's name if that was in doubt.
+func (a *Admin) Vouch(ctx context.Context, addr string) (name string, err error) {
+	err = a.call(ctx, addr, rebuild.VouchPath, nil, &name)
+	return name, err
+}

@@ -296,3 +296,59 @@ func TestSnapshotsOfAllMachinesAreCopiesOnlyWithoutTheirMarks(t *testing.T) {
 	c.waitReason(0, "are copies or gone")
 	c.expectNoAnswer(0, "lost0")
 }
+
+func (c *cluster) vouch(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		admin, _ := c.operator(i)
+		c.eventually("vouch", func() error {
+			if name, err := admin.Vouch(c.t.Context(), c.nodes[i].cfg.Listen); name == "" {
+				return errors.Join(errors.New("the disk is not in doubt"), err)
+			}
+			return nil
+		})
+	}
+}
+
+// Node 0 is a snapshot of its machine, node 2 was away, and node 1 starts once without its volume.
+func TestAStartWithoutAVolumeVouchesForNoDisk(t *testing.T) {
+	t.Parallel()
+	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 1))
+	c.nodes[2].env.farewellTime = patience
+	c.each(c.start)
+	c.waitReady()
+	c.shutDown(2)
+	host, disk := restarted(c.nodes[0].host), c.copyDisk(0)
+	objects := c.fill(0, "acknowledged", 12)
+	c.powerOff(rng, 0, 1)
+	c.nodes[0].setDisk(disk)
+	c.nodes[0].host = host
+	volume := c.nodes[1].disk
+	c.wipe(1)
+	c.each(c.start)
+	c.waitReason(0, "only store-1 can tell")
+	c.expectNoAnswer(0, "acknowledged0")
+	c.shutDown(1)
+	c.nodes[1].setDisk(volume)
+	c.start(1)
+	c.waitReady()
+	c.expect(0, objects)
+}
+
+func TestAnOperatorVouchesForARebootedNodeBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	c, rng := startCluster(t, 3), rand.New(rand.NewPCG(1, 1))
+	c.crash(rng, 2)
+	objects := c.fill(0, "key", 6)
+	c.powerOff(rng, 1)
+	c.start(1)
+	c.waitReason(1, "--vouch")
+	c.vouch(1)
+	c.expect(1, objects)
+	var log syncBuffer
+	c.nodes[2].cfg.Log = log.logger()
+	c.start(2)
+	if c.waitReady(); strings.Contains(log.String(), "aside") {
+		t.Errorf("the absent disk has lost its place:\n%s", log.String())
+	}
+}

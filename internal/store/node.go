@@ -145,6 +145,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	if err != nil {
 		return err
 	}
+	n.rebuild.Attach(n.disk)
 	if n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), count); err != nil {
 		return err
 	}

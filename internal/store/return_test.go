@@ -295,6 +295,7 @@ func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	c.waitReason(0, "can tell")
 	c.wipe(1)
 	c.start(1)
+	c.vouch(0) // Its machine has restarted. Node 2's has not, and the empty start is enough for that one.
 	c.waitReady()
 	c.expect(2, objects)
 }

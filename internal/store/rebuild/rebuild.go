@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
@@ -25,6 +26,8 @@ type Service struct {
 	view      *member.View
 	registrar *member.Registrar
 	data      *data.Service
+	// disk is nil until [Service.Attach].
+	disk atomic.Pointer[trust.Disk]
 }
 
 // New returns the service of one run of a node.
@@ -32,12 +35,13 @@ func New(local *member.Local, view *member.View, registrar *member.Registrar, ob
 	return &Service{local: local, view: view, registrar: registrar, data: objects}
 }
 
-// An admin calls the first three at a node's S3 address, where no bucket's name starts as they do. Nodes call the others.
+// An admin calls the first four at a node's S3 address, where no bucket's name starts as they do. Nodes call the others.
 const (
 	recoveryPrefix = "/-/"
 	AssessPath     = recoveryPrefix + "assess"
 	RebuildPath    = recoveryPrefix + "rebuild"
 	ReopenPath     = recoveryPrefix + "reopen"
+	VouchPath      = recoveryPrefix + "vouch"
 
 	ForcePath   = "/recover/force"
 	LackingPath = "/recover/lacking"
@@ -84,10 +88,11 @@ func (svc *Service) Wrap(s3 http.Handler) http.Handler {
 	calls.Handle(AssessPath, peer.Handle(svc.serveAssess))
 	calls.Handle(RebuildPath, peer.Handle(svc.serveRebuild))
 	calls.Handle(ReopenPath, peer.Handle(svc.serveReopen))
+	calls.Handle(VouchPath, peer.Handle(svc.serveVouch))
 	admins := rpc.Only(calls, pki.Admin)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch role, _ := pki.Peer(r.TLS); {
-		case r.URL.Path == AssessPath || r.URL.Path == RebuildPath || r.URL.Path == ReopenPath:
+		case slices.Contains([]string{AssessPath, RebuildPath, ReopenPath, VouchPath}, r.URL.Path):
 			admins.ServeHTTP(w, r)
 		case role == pki.Admin:
 			s3.ServeHTTP(w, r)
@@ -95,6 +100,17 @@ func (svc *Service) Wrap(s3 http.Handler) http.Handler {
 			s3.ServeHTTP(w, r.WithContext(data.AsClient(r.Context())))
 		}
 	})
+}
+
+// Attach gives the service the node's disk.
+func (svc *Service) Attach(disk *trust.Disk) { svc.disk.Store(disk) }
+
+// serveVouch returns the node's name if [trust.Disk.Vouch] has had an effect.
+func (svc *Service) serveVouch(context.Context, struct{}) (name string, _ error) {
+	if disk := svc.disk.Load(); disk != nil && disk.Vouch() {
+		name = svc.local.Self.Name
+	}
+	return name, nil
 }
 
 func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {

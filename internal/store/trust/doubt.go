@@ -28,8 +28,22 @@ type Doubt struct {
 }
 
 func (d Doubt) waitsFor(members []string) error {
-	return fmt.Errorf("only %s can tell whether this disk is an old copy: %s, so start each, on an empty directory if its disk is lost",
-		strings.Join(members, " and "), d.Why)
+	advice := "so start each, on an empty directory if its disk is lost"
+	if !d.Copy {
+		advice += "; failing that, if no store disk is a snapshot that was put back, run 'stet node recover --vouch'"
+	}
+	return fmt.Errorf("only %s can tell whether this disk is an old copy: %s, %s", strings.Join(members, " and "), d.Why, advice)
+}
+
+// Vouch takes an operator's word that the disk has not gone back in time, so that this run waits for no absent member.
+// It reports whether the disk was in doubt for lack of proof alone. A copy stays one.
+func (disk *Disk) Vouch() bool {
+	if d := disk.doubt.Load(); d.Why == "" || d.Copy {
+		return false
+	}
+	disk.local.Log.Warn("an operator has vouched for this disk")
+	disk.vouched.Store(true)
+	return true
 }
 
 // findDoubt must be called before the run changes the disk's mark or anchor.
@@ -115,7 +129,8 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		disk.claimSeats(c)
 	}
 	for _, m := range disk.fellows(c) { // The answers may tell of further ones.
-		if !gone[m.ID] && !slices.ContainsFunc(c, func(a Account) bool { return a.Member.ID == m.ID }) {
+		excused := disk.vouched.Load() || gone[m.ID] && (c[0].Copy || disk.admitted.Load() || !disk.needsWordOf(c, m.ID) || disk.gaveWay(m))
+		if !excused && !slices.ContainsFunc(c, func(a Account) bool { return a.Member.ID == m.ID }) {
 			absent = append(absent, m.Name)
 		}
 	}
@@ -129,6 +144,29 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		}
 	}
 	return bars, nil
+}
+
+// gaveWay reports whether the node under a member's name has itself set that member's metadata aside.
+func (disk *Disk) gaveWay(m roster.Member) bool {
+	ctx, cancel := context.WithTimeout(disk.local.Ctx, absentAfter)
+	defer cancel()
+	var a Account
+	return disk.local.Client.Call(ctx, disk.view.AsCalled(m).Addr, AccountPath, struct{}{}, &a) == nil && a.Aside
+}
+
+// needsWordOf reports whether this disk could open a group without a member, together with others that were all out of touch with it.
+// An empty directory in that member's place is no consent to that: its volume may only be unmounted, and hold what this disk has forgotten.
+// One that was in touch would have seen a snapshot's original go on.
+func (disk *Disk) needsWordOf(c Census, member roster.NodeID) bool {
+	inTouch := func(a Account) bool { return slices.Contains(disk.lastContacts, a.Member.ID) }
+	for g := range c[0].Logs {
+		seats, own := disk.ownSeats(c, g)
+		shared := own && slices.ContainsFunc(seats.All(), func(id uint64) bool { return roster.NodeOf(id) == member })
+		if present := c.Present(seats.Voters); shared && 2*len(present) > len(seats.Voters) && !slices.ContainsFunc(present, inTouch) {
+			return true
+		}
+	}
+	return false
 }
 
 // accountOf asks a member that has vouched for this run.
