@@ -3,11 +3,14 @@ package sdk
 import "testing"
 
 const pythonExport = `
-import os, sys, stet
+import os, sys, time, stet
 path = sys.argv[1] + "/a.stet"
 with stet.Sandbox.create(envs={"KEY": "kept"}) as s:
     s.commands.run("head -c 8000000 /dev/urandom >large; sha256sum large >sum")
     print(s.checkpoint("first") == s.export(path, "first"), oct(os.stat(path).st_mode))
+    s.rollback("first")
+    time.sleep(0.3)
+    s.export(path)
 with stet.Sandbox.import_(path) as copy:
     print(copy.commands.run("sha256sum -c sum && echo $KEY").stdout.strip())
 with open(path, "r+b") as f:
@@ -29,6 +32,9 @@ const s = await Sandbox.create({ envs: { KEY: "kept" } });
 await s.commands.run("head -c 8000000 /dev/urandom >large; sha256sum large >sum");
 const same = (await s.checkpoint("first")) === (await s.export(path, { generation: "first" }));
 console.log(same && "True", "0o" + fs.statSync(path).mode.toString(8));
+await s.rollback("first");
+await new Promise((resolve) => setTimeout(resolve, 300));
+await s.export(path);
 await s.kill();
 const copy = await Sandbox.import(path);
 console.log((await copy.commands.run("sha256sum -c sum && echo $KEY")).stdout.trim());

@@ -40,3 +40,15 @@ func (c *cluster) awaitUptime(name string) {
 	from := c.inspect(name).GetUsage().GetUptime().AsDuration()
 	c.eventually("it has run on", func() bool { return (c.inspect(name).GetUsage().GetUptime().AsDuration() - from).Seconds() > 0.3 })
 }
+
+func TestARepeatedExportDoesNotReachANamesake(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	req := connect.NewRequest(&v1.ExportRequest{Name: "a"})
+	req.Header().Set("Stet-Attempt", "2")
+	req.Header().Set("Stet-Waited", "3600000")
+	stream := must(c.repeatingAPI().Export(c.ctx, req))(t)
+	defer stream.Close()
+	equal(t, stream.Receive(), false)
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/export"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/gc"
@@ -70,11 +71,20 @@ func (svc exportService) Export(ctx context.Context, req *connect.Request[v1.Exp
 	return export.Write(ctx, exportStream{client, stream, k.Generation}, key, v, svc.config.Repo, svc.config.HostFiles, h, k)
 }
 
+// isNewerThanCall reports whether a repetition has found an actor that was created after its first attempt.
+func (svc exportService) isNewerThanCall(ctx context.Context, id string) bool {
+	began := request.StartOf(ctx)
+	v, _ := svc.creator.term.Actor(id)
+	return began.Attempt > 1 && leader.AgeOf(v) != nil && v.Created.After(began.Latest)
+}
+
 // choose returns the head and the generation to export.
 func (svc exportService) choose(ctx context.Context, req *v1.ExportRequest) (h heads.Head, generation uint64, err error) {
 	switch h, err = svc.creator.term.Heads.Named(ctx, req.Name); {
 	case err != nil:
 		return h, 0, err
+	case svc.isNewerThanCall(ctx, h.ID):
+		return h, 0, rpc.Errorf(connect.CodeNotFound, "the export is of an earlier actor named %s, which has been removed", req.Name)
 	case caller.IsTenant(ctx) && h.FirstName != "" && spec.Tenant(h.FirstName) != spec.Tenant(h.Spec.Name):
 		return h, 0, rpc.Errorf(connect.CodePermissionDenied, "%s comes of a shared template, whose blocks may hold what was deleted before it was shared: ask an admin to export it", req.Name)
 	case req.Generation != 0:

@@ -16,7 +16,7 @@ def export_file(connection: Connection, name: str, generation: int, path: str | 
     """Replaces the file at once and durably, or not at all. Returns the generation in it."""
     if os.path.lexists(path) and (os.path.islink(path) or not os.path.isfile(path)):
         raise failure("invalid_argument", f"{os.fspath(path)} is not a regular file: name another")
-    folder = os.path.dirname(os.path.abspath(path))
+    folder, call = os.path.dirname(os.path.abspath(path)), Attempts()
     descriptor, draft = tempfile.mkstemp(dir=folder, prefix=".stet-export-")
     try:
         with open(descriptor, "wb") as file:
@@ -24,7 +24,7 @@ def export_file(connection: Connection, name: str, generation: int, path: str | 
             def attempt() -> int:
                 file.seek(0)
                 exported = file.truncate()
-                with closing(connection.stream("StetService/Export", {"name": name, "generation": generation})) as pieces:
+                with closing(connection.stream("StetService/Export", {"name": name, "generation": generation}, call=call)) as pieces:
                     for piece in pieces:
                         file.write(base64.b64decode(piece["data"]))
                         exported = int(piece["generation"])

@@ -16,11 +16,12 @@ export async function exportFile(connection: Connection, name: string, generatio
   const draft = join(dirname(path), `.stet-export-${newId()}`);
   const folder = await open(dirname(path));
   try {
+    const call = new Attempts();
     let exported = 0;
     await retry(async () => {
       const file = await open(draft, "w", 0o600);
       try {
-        for await (const piece of connection.stream<{ generation: string; data: string }>("StetService/Export", { name, generation })) {
+        for await (const piece of connection.stream<{ generation: string; data: string }>("StetService/Export", { name, generation }, undefined, call)) {
           await file.appendFile(piece.data, "base64");
           exported = Number(piece.generation);
         }
