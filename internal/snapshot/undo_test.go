@@ -42,6 +42,22 @@ func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
 	}
 }
 
+func TestTheStateThatARollbackLeavesStaysForADay(t *testing.T) {
+	_, repo, a := newActor(t)
+	target := a.save(t).Generation
+	left := a.save(t).Generation
+	h, err := repo.Heads.Takeover(bg, "a", a.Head().Owner, heads.Owner{})
+	must(t, err)
+	h, err = repo.Heads.Rollback(bg, h, target)
+	must(t, err)
+	for _, after := range []time.Duration{time.Hour, heads.KeepLeftFor - time.Hour, heads.KeepLeftFor + time.Hour} {
+		h.Push(heads.Kept{CutAt: time.Now().Add(after)})
+		if h.Retire(nil); h.KeepsAny(left, left) != (after < heads.KeepLeftFor) {
+			t.Errorf("after %v the head keeps %+v", after, h.Kept)
+		}
+	}
+}
+
 func TestASkipIsALossOfEveryEpochBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // Its clock adds nothing.
 		repo := NewRepo(blobtest.NewMemory())

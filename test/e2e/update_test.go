@@ -77,6 +77,25 @@ open("/app/note", "w").write("kept"); signal.pause()`)
 	}
 }
 
+func TestARollbackKeepsTheFilesOfAnActorThatCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	first := c.Checkpoint("a")
+	c.Run("exec", "a", "--", "python3", "-c", `import os, signal
+for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
+open("/app/note", "w").write("work")
+if not os.fork(): os.closerange(0, 3); signal.pause()`)
+	expectRefusal(t, c, "longer than", "checkpoint", "a")
+	c.Run("rollback", "a", fmt.Sprint(first))
+	c.Run("exec", "a", "--", "test", "!", "-e", "note")
+	c.Run("rollback", "a", fmt.Sprint(c.Inspect("a").RestoredFrom-1))
+	if got := c.Run("exec", "a", "--", "cat", "note"); got != "work" {
+		t.Errorf("got %q", got)
+	}
+	c.Run("fsck", "a")
+}
+
 // Over slow links, the restart's checkpoint gives a command time to write a file, and to leave a process that cannot be saved.
 func TestARestartKeepsWhatIsWrittenDuringIt(t *testing.T) {
 	t.Parallel()

@@ -1158,8 +1158,9 @@ type StopRequest struct {
 	// With MODE_EVICT: another worker has a copy ready. End the instance only if it has yet to run, or crawls.
 	Lags bool `protobuf:"varint,130,opt,name=lags,proto3" json:"lags,omitempty"`
 	// With MODE_SAVE: the stop is for a restart with this command. If that cannot be run, nothing is stopped.
+	RestartArgs []string `protobuf:"bytes,150,rep,name=restart_args,json=restartArgs,proto3" json:"restart_args,omitempty"`
 	// An actor whose processes cannot be saved exits, provided that its files can be.
-	RestartArgs   []string `protobuf:"bytes,150,rep,name=restart_args,json=restartArgs,proto3" json:"restart_args,omitempty"`
+	OrExit        bool `protobuf:"varint,151,opt,name=or_exit,json=orExit,proto3" json:"or_exit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1249,13 @@ func (x *StopRequest) GetRestartArgs() []string {
 		return x.RestartArgs
 	}
 	return nil
+}
+
+func (x *StopRequest) GetOrExit() bool {
+	if x != nil {
+		return x.OrExit
+	}
+	return false
 }
 
 type LendRequest struct {
@@ -3247,7 +3255,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
 	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
-	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xcd\x02\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xe7\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -3257,7 +3265,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
 	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\x12\"\n" +
-	"\frestart_args\x18\x96\x01 \x03(\tR\vrestartArgs\"S\n" +
+	"\frestart_args\x18\x96\x01 \x03(\tR\vrestartArgs\x12\x18\n" +
+	"\aor_exit\x18\x97\x01 \x01(\bR\x06orExit\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +

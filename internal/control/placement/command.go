@@ -21,8 +21,7 @@ const (
 	// Salvage takes the head as a Start does, commits the provisional cut that the worker has, and leaves the head to nobody.
 	Salvage Kind = "salvage"
 	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
-	// With no instance, it gives up a head that names the worker. With a Restart, it first tries that one's
-	// program, and an actor whose processes cannot be saved exits if its files can be.
+	// With no instance, it gives up a head that names the worker. With a Restart, it first tries that one's program.
 	Stop Kind = "stop"
 	// ForceStop is Stop, and ends the instance even if it cannot be saved.
 	ForceStop Kind = "force-stop"
@@ -77,6 +76,8 @@ type Command struct {
 	Tenant string
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
 	IfIdle bool
+	// OrExit lets a Stop or a ForceStop save only the files of an actor whose processes cannot be saved.
+	OrExit bool
 	// Rest is the reason that a Suspend stores.
 	Rest spec.Rest
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.

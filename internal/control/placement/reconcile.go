@@ -135,9 +135,9 @@ func (s *Scheduler) steer(a *actor) {
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
 	case a.Restart != nil && !s.halted: // Unlike a rollback, it needs the last files.
-		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, worker: t})
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, OrExit: true, worker: t})
 	case s.halted || a.Rollback != 0:
-		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
+		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, OrExit: a.Rollback != 0, worker: t})
 	case s.wantsRest(a):
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.IfIdle, worker: t})
 	case moving:

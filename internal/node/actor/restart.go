@@ -31,7 +31,7 @@ func (in *parts) TryProgram(ctx context.Context, args []string) error {
 func (in *Instance) Terminate(ctx context.Context) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	in.event("refusal", "its processes cannot be saved, so its restart saves only its files")
+	in.event("refusal", "its processes cannot be saved, so only its files are")
 	sent := false
 	err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.finishPromotion(ctx))
 	if err == nil {

@@ -54,7 +54,7 @@ type Order struct {
 	ToAddress string
 	// IfIdle makes a Stop fail if the actor is busy.
 	IfIdle bool
-	// OrExit lets a Stop end an actor whose processes cannot be saved, provided that its files can be.
+	// OrExit lets a Stop or a ForceStop end an actor whose processes cannot be saved, provided that its files can be.
 	OrExit bool
 	// IfUnrun makes an Evict stale if the instance has been thawed.
 	IfUnrun bool

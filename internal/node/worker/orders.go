@@ -61,7 +61,7 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	}
 	return s.obey(ctx, &life.Order{
 		Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress,
-		IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun, OrExit: len(m.RestartArgs) > 0,
+		IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun, OrExit: m.OrExit,
 	})
 }
 

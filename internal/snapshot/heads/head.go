@@ -86,6 +86,8 @@ type Head struct {
 	Meter Meter `json:"meter,omitzero"`
 	// Undo is set during a rollback, and for a while after it.
 	Undo *Undo `json:"undo,omitempty"`
+	// Left has the states that the last few rollbacks have left, oldest first.
+	Left []Left `json:"left,omitempty"`
 	// Recovery names the last recovery of the store, after which nothing that anyone remembers of its content holds.
 	Recovery string `json:"recovery,omitempty"`
 	// Used, if set, is a number beyond Generation that a lost commit may have had.
@@ -199,7 +201,7 @@ func (h *Head) retire(hold []uint64, now time.Time, old func(next Kept) bool) {
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
 		recent := len(later) == 0 || len(later) < MaxRecent && !old(later[0])
-		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) {
+		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) || h.keepsLeft(k.Generation, now) {
 			kept = append(kept, k)
 		}
 	}

@@ -38,8 +38,32 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 			h.endTrial()
 		}
 		target, err := h.restorable(generation)
+		if err == nil {
+			h.leave()
+		}
 		return target, nil, err
 	})
+}
+
+// The states that the last MaxLeft rollbacks have left are kept for KeepLeftFor, unless the store is short of room.
+const MaxLeft, KeepLeftFor = 4, 24 * time.Hour
+
+// A Left is the generation that was the newest when a rollback was made.
+type Left struct {
+	Generation uint64    `json:"generation"`
+	At         time.Time `json:"at"`
+}
+
+// leave keeps the newest generation, so that a rollback by mistake destroys nothing. An exit's files become those of a restart, which can be restored.
+func (h *Head) leave() {
+	if last := &h.Kept[len(h.Kept)-1]; last.Final {
+		last.Final, last.Afresh = false, true
+	}
+	h.Left = append(slices.Clone(h.Left[max(0, len(h.Left)+1-MaxLeft):]), Left{h.Generation, wallclock.Now()})
+}
+
+func (h Head) keepsLeft(generation uint64, now time.Time) bool {
+	return slices.ContainsFunc(h.Left, func(l Left) bool { return l.Generation == generation && now.Before(l.At.Add(KeepLeftFor)) })
 }
 
 // grant makes the generation that choose returns the newest, once for the RollbackID of seen.
