@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -79,4 +80,16 @@ func TestARestartInAFailoverTellsOfTheLoss(t *testing.T) {
 	c.eventually("it has its new command", func() bool { return c.inspect("a").Spec.Args[0] == "other" })
 	successor.broken.Store(false)
 	refused(t, restart(), connect.CodeAborted, "lost its instance on w1")
+}
+
+func TestNoRestartOrRollbackRunsAnActorWhoseLifetimeIsOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	s := specOf("a", "agent")
+	s.SuspendAtExpiry = true
+	must(c.Run(c.ctx, s, "", nil))(t)
+	must(c.Update(c.ctx, lifetime("a", time.Second)))(t)
+	c.eventually("it has expired", func() bool { return c.inspect("a").State == "suspended" })
+	refused(t, errOf(c.Restart(c.ctx, "a")), connect.CodeFailedPrecondition, "lifetime")
+	refused(t, errOf(c.Rollback(c.ctx, "a", c.inspect("a").Generation)), connect.CodeFailedPrecondition, "lifetime")
 }

@@ -6,6 +6,7 @@ package feed
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -174,10 +175,12 @@ func (r *Record) measure(now Reading, noted *heads.Meter) {
 	if r.Kind == Exited && r.ExitCode == nil && h.State == heads.Exited && h.Epoch <= r.Epoch {
 		r.ExitCode = &h.ExitCode
 	}
-	for _, l := range h.Losses {
-		if asked := r.Cause == string(Rollback) || r.Cause == string(Restart); r.Kind == Running && l.Epoch+1 == r.Epoch && !asked {
-			r.By, r.Cause = Itself, "failover"
-		}
+	// A rollback or a restart that was made has left a loss of its own. One that has failed is the cause of nothing.
+	lostLast := func(requested bool) bool {
+		return slices.ContainsFunc(h.Losses, func(l heads.Loss) bool { return l.Epoch+1 == r.Epoch && l.Requested() == requested })
+	}
+	if r.Kind == Running && lostLast(false) && !lostLast(true) {
+		r.By, r.Cause = Itself, "failover"
 	}
 }
 

@@ -30,7 +30,7 @@ func (t *Term) Expiry(lifetime time.Duration) time.Time {
 		return time.Time{}
 	}
 	_, ahead, _ := t.Clocks.skews()
-	return time.Now().Add(ahead + lifetime)
+	return time.Now().Add(ahead).Add(lifetime)
 }
 
 // lifetimes holds when actors expire, on the term's clock, so that a later step of the wall clock ends none early. The term's lock guards it.
@@ -56,11 +56,16 @@ func startsLifetime(r placement.Record) bool {
 	return r.Spec.LifetimeStopped() && (r.Phase == placement.Running || r.Phase == placement.Exited)
 }
 
+// onClock converts a time to the term's clock. One that is centuries ahead would overflow that, and is looked at again in a year.
+func (l *lifetimes) onClock(at time.Time) time.Duration {
+	return time.Since(l.start) + min(time.Until(at), 365*24*time.Hour) - l.ahead
+}
+
 // note takes an actor's record as it is written.
 func (l *lifetimes) note(r placement.Record) {
 	at := timers.Never
 	if !r.Spec.Expires.IsZero() && expiryApplies(r) {
-		at = max(time.Since(l.start)+time.Until(r.Spec.Expires)-l.ahead, l.nextSuspension[r.ID])
+		at = max(l.onClock(r.Spec.Expires), l.nextSuspension[r.ID])
 	} else if r.Phase != placement.Suspending {
 		delete(l.nextSuspension, r.ID)
 	}
@@ -68,7 +73,7 @@ func (l *lifetimes) note(r placement.Record) {
 		at = 0
 	}
 	if wake := wakeTime(r); !wake.IsZero() {
-		at = min(at, time.Since(l.start)+time.Until(wake)-l.ahead)
+		at = min(at, l.onClock(wake))
 	}
 	if r.Updating != 0 && r.Phase != placement.Removing && r.Phase != placement.Removed {
 		// An update may land without an answer. Only the head then tells when the actor expires.

@@ -169,6 +169,14 @@ func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1
 	})
 }
 
+// checkAlive refuses to run an actor that is kept suspended because its lifetime is over.
+func checkAlive(t *leader.Term, id string) error {
+	if v, _ := t.Actor(id); v.Spec.SuspendAtExpiry && t.Expired(v.Spec) {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "the lifetime of %s is over: first give it a new one, with stet update --lifetime", v.Spec.Name)
+	}
+	return nil
+}
+
 // Resume implements the API.
 func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.ResumeResponse, error) {
@@ -176,8 +184,8 @@ func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.
 		if err != nil {
 			return nil, err
 		}
-		if v, _ := svc.term.Actor(id); try.Earlier == nil && v.Spec.SuspendAtExpiry && svc.term.Expired(v.Spec) {
-			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the lifetime of %s is over: first give it a new one, with stet update --lifetime", v.Spec.Name)
+		if err := checkAlive(svc.term, id); err != nil && try.Earlier == nil {
+			return nil, err
 		}
 		a, err := svc.change(ctx, id, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 			if try.Earlier != nil {

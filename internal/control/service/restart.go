@@ -76,6 +76,9 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string)
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := checkAlive(r.term, r.id); err != nil {
+		return err
+	}
 	return r.term.Request(ctx, r.id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 		if tx.Halted() {
 			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the cluster is halted: bring it up first")

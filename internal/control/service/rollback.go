@@ -37,7 +37,7 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 			return &v1.RollbackResponse{Actor: a}, err
 		}
 		if err == nil {
-			err = cmp.Or(checkKept(name, h, generation), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
+			err = cmp.Or(checkKept(name, h, generation), checkAlive(svc.term, h.ID), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
 		}
 		if err != nil {
 			return nil, err

@@ -41,7 +41,7 @@ func (l *loadWatch) sample(loaded, left int64) bool {
 // goesUnsaved takes a sample, and reports whether an actor's checkpoint has long been overdue although nothing about the actor prevents it.
 // It counts samples, so the time before a restore or a worker's restart is held against nobody.
 func (u *usage) goesUnsaved(s actor.Status, interval time.Duration, now time.Time) bool {
-	if u.overdue++; interval <= 0 || s.LastError != "" || min(now.Sub(s.CutAt), now.Sub(s.FollowerAt)) <= interval+unsavedSlack {
+	if u.overdue++; interval <= 0 || s.LastError != "" || min(now.Sub(s.CutAt), now.Sub(s.FollowerAt))-unsavedSlack <= interval {
 		u.overdue = 0
 	}
 	return u.overdue > unsavedSamples+s.Memory/unsavedRate

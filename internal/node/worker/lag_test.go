@@ -41,6 +41,7 @@ func TestAnActorGoesUnsavedOnlyThroughItsWorkersFault(t *testing.T) {
 		"saved":            {actor.Status{CutAt: now}, time.Second, 20, false},
 		"saved on request": {actor.Status{CutAt: old}, -1, 20, false},
 		"saved hourly":     {actor.Status{CutAt: old}, time.Hour, 20, false},
+		"longest interval": {actor.Status{CutAt: old}, 1<<63 - 1, 20, false},
 		"large":            {actor.Status{CutAt: old, Memory: 50 << 30}, time.Second, 120, false},
 		"unsavable":        {actor.Status{CutAt: old, LastError: "it holds a ring"}, time.Second, 20, false},
 	} {
