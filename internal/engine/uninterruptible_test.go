@@ -13,16 +13,21 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/policy"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func expectPutOff(t *testing.T, a *enginetest.Actor, reason string) {
 	t.Helper()
-	if _, err := a.TryCut(engine.CutOptions{}, true); !errors.Is(err, obstacle.Busy) || !strings.Contains(err.Error(), reason) {
-		t.Errorf("want a cut that is put off for %q, got %v", reason, err)
+	group, err := tracee.Stop(t.Context(), a.Sandbox.Pid(), tracee.Options{Limit: policy.FirstLimit})
+	if err == nil {
+		_, err = group.Release()
+	}
+	if !errors.Is(err, obstacle.Busy) || !strings.Contains(err.Error(), reason) {
+		t.Errorf("want a stop that is put off for %q, got %v", reason, err)
 	}
 }
 

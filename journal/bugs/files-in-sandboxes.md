@@ -17,6 +17,8 @@
 
 Each test failed without its fix.
 
+**What went wrong.** The first form of the fix for `O_TMPFILE` lost data, as another model found within twenty minutes: a file whose last run was whole MiBs came back as zeros. It asked for data up to the largest offset, and the search took `ENXIO` from `SEEK_HOLE` at the file's end for "no more data". The test had only sizes that were not round; it now has those on both sides of a MiB.
+
 **Cost.** A pause opens each file of a tmpfs on which `fallocate` was called. The first fix is written only at version 6; the other new fields are optional.
 
 **Left.**

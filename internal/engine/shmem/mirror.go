@@ -224,7 +224,11 @@ func nextHole(fd int, off int64, end uint64) (int64, error) {
 	for ; uint64(off) < end; off += chunkSize {
 		var count unix.Cachestat_t
 		if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: chunkSize}, &count, 0) != nil || count.Cache < chunkSize/page.Size {
-			return unix.Seek(fd, off, unix.SEEK_HOLE)
+			hole, err := unix.Seek(fd, off, unix.SEEK_HOLE)
+			if errors.Is(err, unix.ENXIO) { // The file ends with the chunks before.
+				return off, nil
+			}
+			return hole, err
 		}
 	}
 	return off, nil

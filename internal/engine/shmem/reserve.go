@@ -56,7 +56,11 @@ func Allocation(handle int) (data, setAside page.Ranges, _ error) {
 		return nil, nil, err
 	}
 	defer unix.Close(fd)
-	data, err = allocatedIn(fd, 0, page.Floor(math.MaxInt64))
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return nil, nil, err
+	}
+	data, err = allocatedIn(fd, 0, page.Ceil(uint64(st.Size)))
 	return data, reserved(fd, data), err
 }
 

@@ -67,7 +67,14 @@ static void linkable(void) {
 	int small = open(".", O_TMPFILE | O_WRONLY, 0640), large = open(".", O_TMPFILE | O_RDWR, 0600);
 	CHECK(write(small, "work", 4) == 4 && pwrite(large, "end", 3, 3 << 20) == 3);
 	char *mapped = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, large, 0);
+	static const int sizes[] = {4096, (1 << 20) - 1, 1 << 20, (1 << 20) + 1, 2 << 20};
+	int whole[5];
+	for (int i = 0; i < 5; i++) {
+		CHECK(!ftruncate(whole[i] = open(".", O_TMPFILE | O_RDWR, 0600), sizes[i]));
+		CHECK(!munmap(memset(mmap(0, sizes[i], PROT_WRITE, MAP_SHARED, whole[i], 0), 'x', sizes[i]), sizes[i]));
+	}
 	restore_twice();
+	for (int i = 0; i < 5; i++) CHECK(!memchr(mmap(0, sizes[i], PROT_READ, MAP_SHARED, whole[i], 0), 0, sizes[i]));
 	strcpy(mapped, "start");
 	CHECK(!linkat(AT_FDCWD, "/proc/self/fd/3", AT_FDCWD, "small", AT_SYMLINK_FOLLOW) && !linkat(AT_FDCWD, "/proc/self/fd/4", AT_FDCWD, "large", AT_SYMLINK_FOLLOW));
 	checkpoint();
