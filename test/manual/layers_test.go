@@ -95,7 +95,7 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 func TestStoragePackagesKeepTheirOrder(t *testing.T) {
 	for top, rows := range map[string][]string{
 		"snapshot": {"blob/erasure", "blob format", "keyring", "blob/blobtest packstore", "heads", "images recovery", "gc fsck", "", "export outlog"},
-		"store":    {"buffer idle lag record roster sigv4 watchfs", "catalog", "blobdir groups peer", "replicator s3", "member", "shards", "data trust", "rebuild", ""},
+		"store":    {"budget buffer idle lag record roster sigv4 watchfs", "catalog", "blobdir groups peer", "replicator s3", "member", "shards", "data mend trust", "rebuild", ""},
 	} {
 		rank := map[string]int{}
 		for i, row := range rows {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -56,21 +55,11 @@ func LoadStamp(db *pebble.DB) (*Stamp, error) {
 
 // Commit syncs a batch under the next stamp.
 func (s *Stamp) Commit(batch *pebble.Batch) error {
-	return s.commit(batch, func(last uint64) uint64 { return last + 1 })
+	return s.CommitUnder(batch, func(last uint64) uint64 { return last + 1 })
 }
 
-// leapBits makes each second that lies between two leaps worth more syncs than a disk makes in days.
-const leapBits = 30
-
-// Leap is a Commit that takes the stamp beyond any that another copy of the disk has reached. It goes by the clock, as such a copy may have leapt too.
-func (s *Stamp) Leap(batch *pebble.Batch) error {
-	return s.commit(batch, func(last uint64) uint64 { return max(last>>leapBits+1, uint64(time.Now().Unix())) << leapBits })
-}
-
-// Leapt reports whether a [Stamp.Leap] lies between two stamps of a disk that a witness has seen in a row.
-func Leapt(from, to uint64) bool { return to > from+1<<(leapBits-1) }
-
-func (s *Stamp) commit(batch *pebble.Batch, after func(last uint64) uint64) (err error) {
+// CommitUnder is Commit under a stamp that after chooses, which must be above the last.
+func (s *Stamp) CommitUnder(batch *pebble.Batch, after func(last uint64) uint64) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.Load()

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -33,6 +32,12 @@ func NewWitness(seen map[roster.NodeID]Sighting) *Witness {
 	return w
 }
 
+// leapBits makes each second that lies between two leaps worth more syncs than a disk makes in days.
+const leapBits = 30
+
+// Leap returns the stamp that a disk takes in a recovery. It goes by the clock, as another copy of that disk may have leapt too.
+func Leap(last uint64) uint64 { return max(last>>leapBits+2, uint64(time.Now().Unix())) << leapBits }
+
 // Vouch notes a node's stamp. It returns false if this run of the node began with a lower
 // stamp than another had reached, which proves that its disk has lost promises.
 // A stamp that has leapt since proves instead that a recovery has given those up, and that this witness is the old one.
@@ -40,7 +45,7 @@ func (w *Witness) Vouch(node roster.NodeID, began uint64, now Sighting) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	last := w.seen[node]
-	if now.Run != last.Run && began < last.Stamp && !groups.Leapt(last.Stamp, now.Stamp) {
+	if now.Run != last.Run && began < last.Stamp && now.Stamp <= last.Stamp+1<<(leapBits-1) {
 		return false
 	}
 	if now.Stamp > last.Stamp {

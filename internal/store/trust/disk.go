@@ -94,7 +94,7 @@ func (disk *Disk) ServeLeap(_ context.Context, id roster.NodeID) (struct{}, erro
 	}
 	batch := disk.local.DB.NewBatch()
 	defer batch.Close()
-	return struct{}{}, disk.cfg.Stamp.Leap(batch)
+	return struct{}{}, disk.cfg.Stamp.CommitUnder(batch, peer.Leap)
 }
 
 // Close records an orderly stop. The node's replicas and its mesh must have been closed.
