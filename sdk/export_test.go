@@ -2,13 +2,14 @@ package sdk
 
 import "testing"
 
+// Each second export follows a rollback, on a connection that has been idle since before it.
 const pythonExport = `
-import os, sys, time, stet
+import os, subprocess, sys, time, stet
 path = sys.argv[1] + "/a.stet"
 with stet.Sandbox.create(envs={"KEY": "kept"}) as s:
     s.commands.run("head -c 8000000 /dev/urandom >large; sha256sum large >sum")
     print(s.checkpoint("first") == s.export(path, "first"), oct(os.stat(path).st_mode))
-    s.rollback("first")
+    subprocess.run([sys.executable, "-c", f"import stet; stet.Sandbox.connect({s.sandbox_id!r}).rollback('first')"], check=True)
     time.sleep(0.3)
     s.export(path)
 with stet.Sandbox.import_(path) as copy:
@@ -32,7 +33,7 @@ const s = await Sandbox.create({ envs: { KEY: "kept" } });
 await s.commands.run("head -c 8000000 /dev/urandom >large; sha256sum large >sum");
 const same = (await s.checkpoint("first")) === (await s.export(path, { generation: "first" }));
 console.log(same && "True", "0o" + fs.statSync(path).mode.toString(8));
-await s.rollback("first");
+await (await Sandbox.connect(s.sandboxId)).rollback("first");
 await new Promise((resolve) => setTimeout(resolve, 300));
 await s.export(path);
 await s.kill();
