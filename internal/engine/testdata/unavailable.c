@@ -13,6 +13,8 @@ int main(void) {
 	uint64_t scan[12] = {sizeof scan};
 	int pagemap = open("/proc/self/pagemap", O_RDONLY);
 	CHECK(ioctl(pagemap, _IOWR('f', 16, scan), scan) < 0 && errno == ENOTTY && close(pagemap) == 0);
+	int stream = socket(AF_INET, SOCK_STREAM, 0);
+	CHECK(setsockopt(stream, SOL_SOCKET, SO_ZEROCOPY, &(int){1}, sizeof(int)) < 0 && errno == ENOPROTOOPT);
 	CHECK(syscall(SYS_arch_prctl, REQUEST, TILES) < 0 && errno == EINVAL);
 	CHECK(syscall(SYS_arch_prctl, TAG_ADDRESSES, 6) < 0 && errno == EINVAL);
 	CHECK(syscall(SYS_arch_prctl, SHADOW_STACK, 1) < 0 && errno == EINVAL);

@@ -128,9 +128,10 @@ func filter(c Config) program {
 			// The keys of encrypted directories would not be saved.
 			when(bpf.JumpEqual, []uint32{unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY}, answer(unix.EOPNOTSUPP)),
 			allow),
-		// Nor would those of kernel TLS, or a multicast group's filter by source.
+		// Nor would those of kernel TLS, the notices of sends without a copy, or a multicast group's filter by source.
 		when(bpf.JumpEqual, []uint32{unix.SYS_SETSOCKOPT},
 			load(dataArgs+8),
+			options(unix.SOL_SOCKET, unix.ENOPROTOOPT, unix.SO_ZEROCOPY),
 			options(unix.SOL_TCP, unix.ENOENT, unix.TCP_ULP),
 			options(unix.SOL_IP, unix.ENOPROTOOPT, slices.Concat(bySource, []uint32{unix.IP_ADD_SOURCE_MEMBERSHIP, unix.IP_BLOCK_SOURCE, unix.IP_MSFILTER})...),
 			options(unix.SOL_IPV6, unix.ENOPROTOOPT, bySource...),

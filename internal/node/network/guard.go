@@ -117,24 +117,29 @@ func (g *Guard) resolve(query *dns.Msg, ask func(*dns.Msg) *dns.Msg) *dns.Msg {
 	if len(query.Question) != 1 {
 		return refusal(query, dns.RcodeFormatError)
 	}
-	g.mu.Lock()
-	rules := g.rules
-	g.mu.Unlock()
 	asked := query.Question[0].Name
-	name := strings.TrimSuffix(dns.CanonicalName(asked), ".")
-	if rules.ByName() {
-		if !rules.Names(name) {
+	name := plainName(asked)
+	g.mu.Lock()
+	byName := g.rules.ByName()
+	if byName {
+		name = g.lookups.allowedAs(g.rules, name)
+	}
+	g.mu.Unlock()
+	if byName {
+		if name == "" {
 			return refusal(query, dns.RcodeNameError)
 		}
 		query = onlyQuestion(query)
 	}
 	reply := ask(query)
-	if err := g.learn(name, addressesOf(asked, reply)); err != nil {
+	if err := g.learn(lookupsIn(reply, asked, name)); err != nil {
 		slog.Warn("cannot open the addresses of an allowed name", "error", err)
 		return refusal(query, dns.RcodeServerFailure)
 	}
 	return reply
 }
+
+func plainName(name string) string { return strings.TrimSuffix(dns.CanonicalName(name), ".") }
 
 // onlyQuestion leaves out the records and options of a query, which could carry other names.
 func onlyQuestion(query *dns.Msg) *dns.Msg {
@@ -145,9 +150,9 @@ func onlyQuestion(query *dns.Msg) *dns.Msg {
 	return bare
 }
 
-// addressesOf returns those that a reply gives for a name, or for where its CNAMEs lead.
-func addressesOf(name string, reply *dns.Msg) (addrs []netip.Addr) {
-	const maxAliases, maxAddresses = 16, 256
+// lookupsIn returns the addresses that a reply gives for a name, and where its CNAMEs lead, as lookups of origin.
+func lookupsIn(reply *dns.Msg, name, origin string) (found lookups) {
+	const maxAliases, maxAddresses, longestPair = 16, 256, 1024 // The last keeps to MaxSaved.
 	for range maxAliases {
 		alias := ""
 		for _, record := range reply.Answer {
@@ -158,22 +163,24 @@ func addressesOf(name string, reply *dns.Msg) (addrs []netip.Addr) {
 			case *dns.CNAME:
 				alias = r.Target
 			case *dns.A:
-				if addr, ok := netip.AddrFromSlice(r.A.To4()); ok && len(addrs) < maxAddresses {
-					addrs = append(addrs, addr)
+				if addr, ok := netip.AddrFromSlice(r.A.To4()); ok && len(found) < maxAddresses {
+					found = append(found, lookup{addr: addr, name: origin})
 				}
 			}
 		}
 		if name = alias; name == "" {
 			break
+		} else if target := plainName(alias); target != "" && len(origin)+len(target) <= longestPair {
+			found = append(found, lookup{name: origin, target: target})
 		}
 	}
-	return addrs
+	return found
 }
 
-func (g *Guard) learn(name string, addrs []netip.Addr) error {
+func (g *Guard) learn(answer lookups) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	fresh := g.lookups.refresh(name, addrs)
+	fresh := g.lookups.refresh(answer)
 	if len(fresh) == 0 {
 		return nil
 	}

@@ -174,9 +174,28 @@ func TestANameOpensOnlyItsOwnPublicAddresses(t *testing.T) {
 	g.wantReach(g.public, false)
 	g.wantCode(g.ask("udp", "alias.example.org"), dns.RcodeSuccess)
 	g.wantReach(g.public, true)
-	g.wantCode(g.ask("udp", "edge.cdn.test"), dns.RcodeNameError)
+	g.wantCode(g.ask("udp", "unasked.test"), dns.RcodeNameError)
 	g.apply("*.example.org", nt.Private.String())
 	g.wantReach(g.private, true)
+}
+
+func TestTheTargetsOfAnAllowedAliasResolveOnlyWhileItIsAllowed(t *testing.T) {
+	g := newGuarded(t)
+	g.connect(nil, "alias.example.org")
+	g.wantCode(g.ask("udp", "edge.cdn.test"), dns.RcodeNameError)
+	g.wantCode(g.ask("udp", "alias.example.org"), dns.RcodeSuccess)
+	g.wantCode(g.ask("udp", "mid.cdn.test"), dns.RcodeSuccess)
+	saved, _ := g.guard.Save(0)
+	g.ns, g.path = nt.Namespace(t), g.path+"2"
+	g.connect(saved, "alias.example.org")
+	g.wantCode(g.ask("udp", "edge.cdn.test"), dns.RcodeSuccess)
+	for _, name := range []string{"other.cdn.test", "other.edge.cdn.test", "."} {
+		g.wantCode(g.ask("udp", name), dns.RcodeNameError)
+	}
+	g.wantUnheard("other")
+	g.apply("api.example.org")
+	g.wantCode(g.ask("udp", "edge.cdn.test"), dns.RcodeNameError)
+	g.wantReach(g.public, false)
 }
 
 func TestNarrowerRulesResetOnlyWhatTheyForbid(t *testing.T) {

@@ -21,15 +21,24 @@ const (
 type lookup struct {
 	addr netip.Addr
 	name string
+	// target, in place of an address, is a name that the CNAMEs of name have led to. Some resolvers ask for that next.
+	target string
 }
 
 // lookups are in the order in which they were last given.
 type lookups []lookup
 
+// aliasPrefix begins the line of a lookup with a target. Earlier releases pass over it, as it is no address.
+const aliasPrefix = "alias "
+
 // encode gives lines that may be appended to others. One that is cut short spoils no other, and reads as none.
 func (ls lookups) encode() (data []byte) {
 	for _, l := range ls {
-		data = fmt.Appendf(data, "\n%s %s;", l.addr, l.name)
+		if l.target != "" {
+			data = fmt.Appendf(data, "\n%s%s\t%s;", aliasPrefix, l.name, l.target)
+		} else {
+			data = fmt.Appendf(data, "\n%s %s;", l.addr, l.name)
+		}
 	}
 	return append(data, '\n')
 }
@@ -39,16 +48,17 @@ func parseLookups(data []byte) (ls lookups) {
 		line, whole := strings.CutSuffix(line, ";")
 		text, name, _ := strings.Cut(line, " ")
 		if addr, err := netip.ParseAddr(text); whole && err == nil && addr.Is4() {
-			ls = append(ls, lookup{addr, name})
+			ls = append(ls, lookup{addr: addr, name: name})
+		} else if name, target, _ := strings.Cut(name, "\t"); whole && strings.HasPrefix(line, aliasPrefix) && target != "" {
+			ls = append(ls, lookup{name: name, target: target})
 		}
 	}
 	return ls[max(0, len(ls)-maxLookups):]
 }
 
 // refresh makes the known ones of an answer the newest, and returns the others.
-func (ls lookups) refresh(name string, addrs []netip.Addr) (fresh lookups) {
-	for _, addr := range addrs {
-		l := lookup{addr, name}
+func (ls lookups) refresh(answer lookups) (fresh lookups) {
+	for _, l := range answer {
 		if i := slices.Index(ls, l); i >= 0 {
 			copy(ls[i:], ls[i+1:])
 			ls[len(ls)-1] = l
@@ -59,6 +69,19 @@ func (ls lookups) refresh(name string, addrs []netip.Addr) (fresh lookups) {
 	return fresh
 }
 
+// allowedAs returns name if the rules allow it, or else an allowed name that has led to it, or "".
+func (ls lookups) allowedAs(rules *spec.Outbound, name string) string {
+	if rules.Names(name) {
+		return name
+	}
+	for _, l := range slices.Backward(ls) {
+		if l.target != "" && l.target == name && rules.Names(l.name) {
+			return l.name
+		}
+	}
+	return ""
+}
+
 // opened returns the addresses that the rules' hosts open: the name server's, and the public ones that they have given.
 func (ls lookups) opened(rules *spec.Outbound) []netip.Addr {
 	if !rules.ByName() {
@@ -66,7 +89,7 @@ func (ls lookups) opened(rules *spec.Outbound) []netip.Addr {
 	}
 	addrs := []netip.Addr{gateway}
 	for _, l := range ls {
-		if rules.Names(l.name) && !covers(never, l.addr) && !covers(private, l.addr) {
+		if l.target == "" && rules.Names(l.name) && !covers(never, l.addr) && !covers(private, l.addr) {
 			addrs = append(addrs, l.addr)
 		}
 	}
