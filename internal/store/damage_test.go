@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // flip turns a bit wherever a file under a node's directory holds the 32 bytes at the start of mark.
@@ -32,7 +33,7 @@ func (c *cluster) flip(i int, dir string, mark []byte) {
 	}
 }
 
-// stopWithSmallObjects returns a store that is down, whose tables hold an object in each group, and those objects' keys by group.
+// stopWithSmallObjects returns a store that is down, node 0 first, whose tables hold an object in each group, and those objects' keys by group.
 func stopWithSmallObjects(t *testing.T) (c *cluster, objects map[string][]byte, keys map[int]string) {
 	c, objects, keys = startCluster(t, 3), map[string][]byte{}, map[int]string{}
 	for n := 0; len(keys) < c.nodes[0].cfg.Groups; n++ {
@@ -41,9 +42,9 @@ func stopWithSmallObjects(t *testing.T) (c *cluster, objects map[string][]byte, 
 		c.put(0, key, objects[key])
 	}
 	c.waitReady()
-	for i := range c.nodes {
-		c.shutDown(i)
-	}
+	c.shutDown(0)
+	c.put(1, blobtest.Beside(c.nodes[0].s3, keys[3], "missed"), nil) // So node 0's state is behind the others' logs.
+	c.each(c.shutDown)
 	for _, n := range c.nodes {
 		db := must(openMeta(n.cfg, n.disk))
 		must(0, errors.Join(db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))

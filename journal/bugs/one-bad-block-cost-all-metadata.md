@@ -6,7 +6,7 @@ Found by a model as tester, on three real store nodes.
 
 **Cause.** Pebble's report of a bad block was treated like an old disk. The scrub read only blobs and shards.
 
-**Fix.** Package `mend`. The next run copies what it can read into a new database. A group's state depends only on its log, so a damaged one is fetched from any member whose state is at or past the start of this node's log; if the log is damaged too, past its end.
+**Fix.** Package `mend`. The next run copies what it can read into a new database. A group's state depends only on its log, so a damaged one is fetched from any member whose state is at or past the start of this node's log; if the log is damaged too, past the last entry that cannot be read.
 Nodes answer that from their databases, also while they are mending. Identity, votes and stamp stay, so Raft sees only a restart. The old database is deleted once the new one is complete.
 A node that cannot finish waits, and sets its metadata aside only when another has been ready for 10 s. The scrub now verifies every table, past Pebble's cache.
 
@@ -15,6 +15,8 @@ A node that cannot finish waits, and sets its metadata aside only when another h
 | Only fail the read, and rejoin once the groups have two sound holders | With damage on all three, that never happens. |
 | Drop the damaged replica, and let its leader send a snapshot | Raft does not let a follower lose what it has acknowledged, so each would need a new seat. |
 | Excise the range in place | Pebble reads the blocks at the range's ends for that, and keeps the bad file. |
+
+At first a damaged log was dropped whole, which needed a state as of its end. One run in ten of a test showed two nodes waiting for a sound third that lacked only their last election's entry.
 
 **Cost.** A mending node is away for as long as the copy takes, and needs room for it. A scrub that finds damaged metadata leaves the blobs to the next.
 

@@ -36,28 +36,6 @@ type header struct {
 	LastIndex             uint64
 }
 
-// OwnPrefixes yields the first byte of every key that is in no group's log or space.
-func OwnPrefixes(yield func(prefix []byte) bool) {
-	for b := byte('a'); b <= 'z'; b++ {
-		if b != logPrefix(0)[0] && b != catalog.SpaceOf(0)[0] && !yield([]byte{b}) {
-			return
-		}
-	}
-}
-
-// A SavedLog has the entries after Start up to Last, under Prefix. With a state as of Last or later, a replica needs none of them.
-type SavedLog struct {
-	Prefix      []byte
-	Start, Last uint64
-}
-
-// LogOf describes a group's log in a database, if that has a replica of it.
-func LogOf(r pebble.Reader, group int) (_ SavedLog, found bool, _ error) {
-	var h header
-	found, err := record.Load(r, headerKey(group), &h)
-	return SavedLog{logPrefix(group), h.StartIndex, h.LastIndex}, found, err
-}
-
 type savedReplica struct {
 	header   header
 	position Position

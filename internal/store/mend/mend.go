@@ -68,7 +68,7 @@ type Copy struct {
 	lacking map[int]uint64
 }
 
-// Salvage copies into db all that the node can read. It fails if the damage is in what only this node knows, such as its votes.
+// Salvage copies into db the node's own records and its logs. It fails if the damage is in what only this node knows, such as its votes.
 func (svc Service) Salvage(db *pebble.DB) (*Copy, error) {
 	c, old := &Copy{svc, db, map[int]uint64{}}, svc.Local.DB
 	for prefix := range groups.OwnPrefixes {
@@ -77,29 +77,19 @@ func (svc Service) Salvage(db *pebble.DB) (*Copy, error) {
 		}
 	}
 	for g := range svc.View.Groups() {
-		log, found, err := groups.LogOf(db, g)
+		least, err := groups.SalvageLog(old, db, g)
 		if err != nil {
 			return nil, err
-		} else if !found {
-			continue
-		}
-		least := log.Start
-		if c.fill(log.Prefix, groups.Records(old, log.Prefix)) != nil {
-			least = log.Last // The state must then hold every entry that the node may have acknowledged.
-		}
-		own := func(emit func([]byte) error) error {
-			return svc.ServeState(c.request(svc.Local.Self.ID, g, least), emit)
-		}
-		if log.Last > 0 && c.fill([]byte(catalog.SpaceOf(g)), own) != nil {
+		} else if least > 0 {
 			c.lacking[g] = least
 		}
 	}
 	return c, nil
 }
 
-func (c *Copy) request(to roster.NodeID, group int, least uint64) request {
+func (c *Copy) request(to roster.NodeID, group int) request {
 	r := c.View.Roster()
-	return request{r.Store, r.Version, to, group, least}
+	return request{r.Store, r.Version, to, group, c.lacking[group]}
 }
 
 // Complete fetches the states that the copy lacks. If it fails, it can be called again.
@@ -109,14 +99,20 @@ func (c *Copy) Complete() (failure error) {
 			failure = fmt.Errorf("no other node has supplied group %d: %s", g, err.Error())
 			continue
 		}
-		c.Local.Log.Warn("took a group's metadata from another node in place of a damaged one", "group", g)
+		if err := groups.JoinLog(c.db, g); err != nil {
+			return err
+		}
 		delete(c.lacking, g)
 	}
 	return failure
 }
 
-// fetch asks the nodes that should hold a group.
+// fetch copies the node's own state of a group, or else that of another which should hold it.
 func (c *Copy) fetch(group int) error {
+	own := func(emit func([]byte) error) error { return c.ServeState(c.request(c.Local.Self.ID, group), emit) }
+	if c.fill([]byte(catalog.SpaceOf(group)), own) == nil {
+		return nil
+	}
 	r := c.View.Roster()
 	var failures []string
 	for _, id := range r.Holders(group) {
@@ -129,12 +125,13 @@ func (c *Copy) fetch(group int) error {
 			defer cancel()
 			silence := time.AfterFunc(member.AskTimeout, cancel)
 			defer silence.Stop()
-			return c.Local.Client.Fetch(ctx, m.Addr, StatePath, c.request(id, group, c.lacking[group]), func(piece []byte) error {
+			return c.Local.Client.Fetch(ctx, m.Addr, StatePath, c.request(id, group), func(piece []byte) error {
 				silence.Reset(member.AskTimeout)
 				return emit(piece)
 			})
 		})
 		if err == nil {
+			c.Local.Log.Warn("took a group's metadata from another node in place of a damaged one", "group", group, "from", m.Name)
 			return nil
 		}
 		failures = append(failures, fmt.Sprintf("%s: %.100s", m.Name, err))
