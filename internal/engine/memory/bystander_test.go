@@ -50,18 +50,30 @@ func TestSharedMemoryThatIsFreedDuringACutTakesNoRoom(t *testing.T) {
 	stepInACut(t, a, "frees")
 }
 
-// No order of events may fail it, so it need force none.
-func TestCutsFillNoHole(t *testing.T) {
-	t.Parallel()
+// cutBeside takes cuts while a loop of bystander.c checks itself. No order of events may fail that, so none is forced.
+func cutBeside(t *testing.T, name string) {
 	a := enginetest.New(t)
 	a.Method = memory.CopyAhead
-	out := a.StartC("testdata/bystander.c", "punches")
+	out := a.StartC("testdata/bystander.c", name)
 	out.Expect("ready")
 	for range 20 {
 		a.Cut()
 	}
 	out.Send("\n")
 	out.Succeed()
+}
+
+func TestCutsFillNoHole(t *testing.T) {
+	t.Parallel()
+	cutBeside(t, "punches")
+}
+
+// It is not parallel, as another test's child has copies of this process's descriptors until it executes.
+func TestCutsKeepNoTmpfsBusy(t *testing.T) {
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	cutBeside(t, "unmounts")
 }
 
 func TestSegmentsOfOneIDKeepTheirOwnBytes(t *testing.T) {

@@ -47,9 +47,9 @@ func (t *Tracker) Ahead(ctx context.Context, pids []pidns.HostPID, still func(fu
 		s.addAllIn(hostproc.Path(pid, "fd"), nested)
 	}
 	if t.sandbox.Nests() {
-		s.addFiles(pids)
+		s.addMounts(pids)
 	}
-	for first := true; len(s.passes) > 0; first = false {
+	for first := true; len(s.directories)+len(s.passes) > 0; first = false {
 		if !first {
 			if err := timers.Sleep(ctx, stint/2); err != nil {
 				return err
@@ -71,8 +71,10 @@ func ipcNamespace(pid pidns.HostPID) string {
 // A search finds the objects of a running actor, and keeps none of them open.
 type search struct {
 	*Set
-	found  map[key]bool
-	passes []*pass
+	found       map[key]bool
+	passes      []*pass
+	directories []*directory
+	entries     int // Of those that it has listed.
 }
 
 // A route is a magic link of /proc, and if that is a root directory, a path under it.
@@ -116,10 +118,16 @@ func (s *search) note(fd int, k key, to route) {
 	}
 }
 
-// work goes on with the passes for one stint. The actor must be stopped.
+// work goes on with the directories and then the passes, for one stint. The actor must be stopped.
 func (s *search) work() error {
 	defer s.tracker.stage.Hurry()()
-	for began := time.Now(); len(s.passes) > 0 && time.Since(began) < stint; {
+	deadline := time.Now().Add(stint)
+	for len(s.directories) > 0 && time.Now().Before(deadline) {
+		if !s.visit(s.directories[0], deadline) {
+			s.directories = s.directories[1:]
+		}
+	}
+	for len(s.passes) > 0 && time.Now().Before(deadline) {
 		if more, err := s.passes[0].step(s.tracker); !more || err != nil { // Capture repeats any lasting error.
 			s.passes = s.passes[1:]
 		}

@@ -2,8 +2,10 @@ package shmem
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -23,7 +25,7 @@ const (
 	maxLargeFiles = MaxObjects / 2
 	// maxWatched bounds the directories, as all actors of a host draw on root's supply of watches.
 	maxWatched = 8192
-	// These bound the entries that Ahead looks at, and the directories that it has open.
+	// These bound the entries that Ahead looks at, and how deep they lie.
 	mostAhead, deepestAhead = 1 << 18, 64
 )
 
@@ -100,9 +102,9 @@ func (s *Set) takesLarge(f File) bool {
 	return !archived && f.Large() && s.large.Add(1) <= maxLargeFiles
 }
 
-// addFiles adds those in the tmpfs mounts of running processes, as far as paths lead to them.
-func (s *search) addFiles(pids []pidns.HostPID) {
-	seen, left := map[string]bool{}, mostAhead
+// addMounts adds the tmpfs mounts of running processes. It opens none, as umount would then fail.
+func (s *search) addMounts(pids []pidns.HostPID) {
+	seen := map[string]bool{}
 	for i, pid := range append([]pidns.HostPID{s.tracker.sandbox.Pid()}, pids...) {
 		namespace, _ := os.Readlink(hostproc.Path(pid, "ns/mnt")) // One that has gone has no mounts.
 		known := seen[namespace]
@@ -110,39 +112,54 @@ func (s *search) addFiles(pids []pidns.HostPID) {
 			continue
 		}
 		mounts, _ := procfs.GetProcMounts(int(pid))
-		root, err := os.OpenFile(hostproc.Path(pid, "root"), unix.O_PATH, 0)
 		for _, m := range mounts {
-			if err == nil && m.FSType == "tmpfs" && !seen[m.MajorMinorVer+m.Root] {
+			if m.FSType == "tmpfs" && !seen[m.MajorMinorVer+m.Root] {
 				seen[m.MajorMinorVer+m.Root] = true
-				s.addFilesIn(root, route{root.Name(), m.MountPoint}, m.MountPoint, unix.RESOLVE_IN_ROOT, 0, &left)
+				s.directories = append(s.directories, &directory{route: route{hostproc.Path(pid, "root"), m.MountPoint}, device: m.MajorMinorVer})
 			}
 		}
-		root.Close()
 	}
 }
 
-// addFilesIn looks at up to left entries, and counts those off.
-func (s *search) addFilesIn(parent *os.File, to route, name string, resolve uint64, depth int, left *int) {
-	how := unix.OpenHow{Flags: unix.O_DIRECTORY | unix.O_NOATIME | unix.O_CLOEXEC, Resolve: resolve | unix.RESOLVE_NO_SYMLINKS}
-	fd, err := unix.Openat2(int(parent.Fd()), name, &how)
+// A directory is one of a tmpfs that a search has yet to go through.
+type directory struct {
+	route
+	device string // As in mountinfo.
+	depth  int
+	listed bool
+	left   []os.DirEntry
+}
+
+// visit adds entries of a directory until the deadline, and reports whether any are left. The pause finds those that it misses.
+func (s *search) visit(d *directory, deadline time.Time) (more bool) {
+	handle, err := d.open()
 	if err != nil {
-		return
+		return false
 	}
-	dir := os.NewFile(uintptr(fd), name)
+	defer unix.Close(handle)
+	var st unix.Statx_t
+	if unix.Statx(handle, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &st) != nil || fmt.Sprint(st.Dev_major, ":", st.Dev_minor) != d.device {
+		return false
+	}
+	fd, err := unix.Openat(handle, ".", unix.O_DIRECTORY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	dir := os.NewFile(uintptr(fd), d.path)
 	defer dir.Close()
-	if fs := new(unix.Statfs_t); unix.Fstatfs(fd, fs) != nil || fs.Type != unix.TMPFS_MAGIC || *left <= 0 || depth > deepestAhead {
-		return
+	if !d.listed && s.entries < mostAhead {
+		d.left, _ = dir.ReadDir(mostAhead - s.entries)
+		d.listed, s.entries = true, s.entries+len(d.left)
 	}
-	entries, _ := dir.ReadDir(*left) // The pause finds the rest.
-	*left -= len(entries)
 	watch := sync.OnceValue(func() FileID { return s.Watch(fd) })
-	for _, e := range entries {
-		if e.IsDir() {
-			s.addFilesIn(dir, to.child(e.Name()), e.Name(), unix.RESOLVE_NO_XDEV, depth+1, left)
+	for first := true; len(d.left) > 0 && (first || time.Now().Before(deadline)); first, d.left = false, d.left[1:] {
+		if e := d.left[0]; e.IsDir() && d.depth < deepestAhead {
+			s.directories = append(s.directories, &directory{route: d.child(e.Name()), device: d.device, depth: d.depth + 1})
 		} else if e.Type().IsRegular() {
-			s.addFile(fd, to, watch(), e.Name())
+			s.addFile(fd, d.route, watch(), e.Name())
 		}
 	}
+	return len(d.left) > 0
 }
 
 func (s *search) addFile(dir int, to route, id FileID, name string) {

@@ -96,11 +96,27 @@ static int in_tmpfs(void) {
 	return open("/tmp/file", O_RDWR | O_CREAT, 0600);
 }
 
+// It goes on until there is input.
+static void unmounts(void) {
+	memset(map(0, 4 * MIB, MAP_SHARED, -1), 1, 4 * MIB);
+	CHECK(close(in_tmpfs()) == 0);
+	dprintf(1, "ready\n");
+	while (poll(&(struct pollfd){0, POLLIN}, 1, 0) == 0) {
+		char name[32];
+		for (int i = 0, fd; i < 100; i++) {
+			sprintf(name, "/tmp/%d", i);
+			CHECK(write(fd = creat(name, 0600), name, 8) == 8 && close(fd) == 0);
+		}
+		CHECK(umount("/tmp") == 0 && mount("", "/tmp", "tmpfs", 0, 0) == 0);
+	}
+}
+
 int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "replaces")) replaces();
 	if (!strcmp(argv[1], "frees")) frees();
 	if (!strcmp(argv[1], "punches")) punches();
 	if (!strcmp(argv[1], "segments")) segments();
+	if (!strcmp(argv[1], "unmounts")) unmounts();
 	if (!strcmp(argv[1], "memfd")) hollows(memfd(0));
 	if (!strcmp(argv[1], "tmpfs")) hollows(in_tmpfs());
 }
