@@ -22,7 +22,7 @@ var Bugs = []Bug{
 	}}},
 	{"ack-before-sync", judge.Durable, history.Plain, times(4, "store-restart"), []Edit{
 		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},
-		{"internal/store/groups/stamp.go", "s.Store(last + 1)", "s.Store(1)"}, // Otherwise its peers refuse its disk.
+		{"internal/store/groups/stamp.go", "s.Store(next)", "s.Store(1)"}, // Otherwise its peers refuse its disk.
 		{"internal/store/groups/stamp.go", "last := s.Load()", "var last uint64"},
 	}},
 	{"restore-older", judge.Durable, history.Plain, times(2, "death-after-ack"), []Edit{{
