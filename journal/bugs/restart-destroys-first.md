@@ -36,7 +36,10 @@ The simulator found one mistake in the first version: a rollback that overtook a
 
 ## Cost
 
-Heads have two more fields, which a worker of version 5 would drop. So restarts are refused until an upgrade to version 6 is finished, as they were during the last upgrade. A rollback of a hot actor whose worker has died now waits for its follower's upload. A restart makes one checkpoint fewer.
+Heads have two more fields, which a worker of version 5 would drop. So a restart with another command is refused until an upgrade to version 6 is finished, and an unsavable actor on an old worker is not restarted.
+At first all restarts were refused meanwhile. A model as tester showed that this shut E2B sandboxes that were paused without their memory, so the record now keeps the outcome too (`TestARestartWorksDuringAnUpgrade`).
+The first version also did not save an actor whose program it refused, as the release before had; the checker of clients' records noticed. It does again.
+A rollback of a hot actor whose worker has died now waits for its follower's upload. A restart makes one checkpoint fewer.
 
 ## Tests
 

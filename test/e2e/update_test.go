@@ -27,6 +27,9 @@ func TestARestartKeepsTheFilesAndNoProcess(t *testing.T) {
 	awaitScript(c, "a", "cat log", "start")
 	c.Run("exec", "a", "--", "sh", "-c", "echo unsaved >>log; sleep infinity &")
 	expectRefusal(t, c, `cannot run "missing"`, "restart", "a", "--", "missing")
+	if a := c.Inspect("a"); a.Generation == 0 || a.Epoch != 1 {
+		t.Errorf("it is not saved, or has been stopped: %+v", a)
+	}
 	awaitScript(c, "a", "cat log; pgrep -cfx 'sleep infinity'", "start unsaved 1")
 
 	before := c.Checkpoint("a")

@@ -77,3 +77,6 @@ type Restart struct {
 	Rests bool `json:"rests,omitempty"`
 	Rest  Rest `json:"rest,omitempty"`
 }
+
+// Long reports whether the command is too long for the index to hold it in the form that leaders of version 5 read.
+func (r Restart) Long() bool { return len(strings.Join(r.Args, " ")) > 16<<10 }

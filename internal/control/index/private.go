@@ -20,7 +20,7 @@ import (
 type storedActor struct {
 	placement.Record
 	Private []byte `json:"private,omitempty"`
-	// RestartArgs has those of a Restart that is not encrypted, in CBOR. JSON takes up to six bytes for one,
+	// RestartArgs has those of a long Restart that is not encrypted, in CBOR. JSON takes up to six bytes for one,
 	// and etcd has no room for two commands of that size.
 	RestartArgs []byte `json:"restart_args,omitempty"`
 }
@@ -49,7 +49,7 @@ const withheld = "withheld:"
 
 // encrypt returns what to store for the value of a write. The cipher may be nil.
 func encrypt(cipher *keyring.Cipher, value any) any {
-	if r, ok := value.(*placement.Record); ok && cipher == nil && r.Restart != nil {
+	if r, ok := value.(*placement.Record); ok && cipher == nil && r.Restart != nil && r.Restart.Long() {
 		a := storedActor{Record: *r}
 		a.RestartArgs, _ = cbor.Marshal(r.Restart.Args) // Strings always encode.
 		a.Restart = new(*r.Restart)

@@ -41,6 +41,9 @@ type Record struct {
 	RollbackID uint64 `json:"rollback_id,omitempty"`
 	// Restart, if set, is made in the place of that rollback.
 	Restart *spec.Restart `json:"restart,omitempty"`
+	// RestartedIn, if not 0, says that the restart of RollbackID has reached the head, and is the first epoch after it.
+	// The head says so too, unless a worker of version 5 has written it since.
+	RestartedIn uint64 `json:"restarted_in,omitempty"`
 	// Undoing says that the program of its restart cannot be run, until the record has what the head has gone back to.
 	Undoing bool `json:"undoing,omitempty"`
 	// StopNoted, if not 0, is the epoch for which its head may hold a StopNote.

@@ -42,7 +42,7 @@ func (a *actor) rollsBack() bool { return a.Rollback != 0 && a.Restart == nil }
 
 func (s *Scheduler) commitAgain(a *actor, r *Request, generation, wish uint64, restart *spec.Restart) *Request {
 	a.Rollback, a.RollbackID, a.Restart, a.Phase, a.IfIdle = generation, wish, restart, Running, false
-	a.badCommand, a.failedRestart = false, Result{}
+	a.RestartedIn, a.badCommand, a.failedRestart = 0, false, Result{}
 	a.setRest(spec.Asleep)
 	s.save(a)
 	return s.begin(a.ID, r, Running)
@@ -58,6 +58,9 @@ func (s *Scheduler) takeCommand(a *actor, h *Head) {
 
 // granted ends the wish for a rollback or a restart that the head has.
 func (s *Scheduler) granted(a *actor) {
+	if a.Restart != nil {
+		a.RestartedIn = a.epoch + 1
+	}
 	a.Rollback, a.Restart, a.badCommand = 0, nil, false
 	s.save(a)
 	a.request.finish("")
@@ -85,7 +88,7 @@ func (s *Scheduler) suspendAgain(a *actor, why spec.Rest) {
 // beginUndo decides that a restart's program cannot be run. That is stored first, so that a later leader knows to look at the head.
 func (s *Scheduler) beginUndo(a *actor, failure Result) {
 	a.Undoing, a.failedRestart = true, Result{Outcome: failure.Outcome, Error: failure.Error}
-	a.failures, a.failedOn, a.reason = 0, nil, ""
+	a.RestartedIn, a.failures, a.failedOn, a.reason = 0, 0, nil, ""
 	s.save(a)
 }
 

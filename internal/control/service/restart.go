@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -67,7 +68,7 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 // begin makes the wish, unless the head has it from before a loss of the index.
 func (r restart) begin(ctx context.Context, try *request.Attempt, args []string) error {
 	h, err := r.term.Heads.Get(ctx, r.id)
-	if err = cmp.Or(err, checkVersion(r.term, version.Trials, "a restart")); err != nil {
+	if err = cmp.Or(err, checkControls(r.term, "a restart")); err != nil {
 		return err
 	}
 	if _, granted := h.Wish(r.wish); granted {
@@ -76,7 +77,10 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string)
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := checkAlive(r.term, r.id); err != nil {
+	if len(args) > 0 && !slices.Equal(args, h.Spec.Args) || (spec.Restart{Args: h.Spec.Args}).Long() {
+		err = checkVersion(r.term, version.Trials, "a restart with another command, or a very long one,") // An older worker would drop the way back.
+	}
+	if err := cmp.Or(err, checkAlive(r.term, r.id)); err != nil {
 		return err
 	}
 	return r.term.Request(ctx, r.id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
@@ -99,7 +103,7 @@ func (r restart) await(ctx context.Context) (v placement.View, h heads.Head, err
 		v, err = r.term.Watch(ctx, r.id, func(v placement.View) (bool, error) {
 			done, err := leader.Settled(v)
 			halted := v.State == placement.StateSuspended && v.Phase != placement.Suspended
-			return done && !halted && v.Restart == nil && !v.Undoing, err
+			return (done && !halted || v.BadCommand) && v.Restart == nil && !v.Undoing, err
 		})
 		if err == nil {
 			h, err = r.term.Heads.Get(ctx, r.id)
@@ -121,7 +125,10 @@ func (r restart) await(ctx context.Context) (v placement.View, h heads.Head, err
 // judge returns the error that a restart which is over has earned, if any. A loss of work comes first.
 func (r restart) judge(ctx context.Context, v placement.View, h heads.Head) error {
 	wish, granted := h.Wish(r.wish)
-	made := granted && !wish.Undone && !h.Tries(r.wish)
+	if !granted && v.RollbackID == r.wish && v.RestartedIn != 0 {
+		wish, granted = heads.Wish{Epoch: v.RestartedIn - 1}, true
+	}
+	made := granted && !wish.Undone && !h.Tries(r.wish) && !v.BadCommand
 	if made { // What its program has lost since is no part of the call.
 		r.since.last = wish.Epoch
 	}
@@ -140,6 +147,10 @@ func (r restart) judge(ctx context.Context, v placement.View, h heads.Head) erro
 		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it has exited, and keeps its files", name, why)
 	case wish.Undone || failure.Outcome == placement.BadCommand:
 		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it is as it was before", name, why)
+	case granted && v.BadCommand:
+		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: roll it back", name, v.LastError)
+	case !granted && failure.Error == "" && checkVersion(r.term, version.Trials, "") != nil:
+		return rpc.Errorf(connect.CodeAborted, "the leader changed during an upgrade, and cannot tell whether %s was restarted: see its events", name)
 	case granted:
 		return rpc.Errorf(connect.CodeFailedPrecondition, "%s was suspended before its new program had started: resume it", name)
 	}

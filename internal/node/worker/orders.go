@@ -74,9 +74,12 @@ func (s orders) tryProgram(ctx context.Context, m *v1.StopRequest) *actor.StartE
 	if len(m.RestartArgs) == 0 || !r.live() || r.epoch != m.Epoch {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	trial, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
-	bad, _ := errors.AsType[*actor.StartError](r.TryProgram(ctx, m.RestartArgs))
+	bad, _ := errors.AsType[*actor.StartError](r.TryProgram(trial, m.RestartArgs))
+	if bad != nil {
+		_, _ = r.Checkpoint(ctx, "") // Every restart saves an actor that can be saved. The program is the failure to report.
+	}
 	return bad
 }
 
