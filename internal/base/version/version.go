@@ -47,6 +47,9 @@ const SandboxSecrets Version = 6
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 
+// SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
+const SealedIndex Version = 6
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

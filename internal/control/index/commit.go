@@ -12,6 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // A change is an encoded write. Its data is nil to delete the key.
@@ -43,10 +45,13 @@ func (w *Writer) encodeFirst(entries []Write) (txn []change, _ error) {
 		if seen[e.key] || full && (!tied || e.tied) || e.tied && i+1 < len(entries) && seen[entries[i+1].key] {
 			break
 		}
+		if v, ok := e.value.(version.Version); ok {
+			w.version.Raise(v)
+		}
 		c := change{key: e.key}
 		if e.value != nil {
 			var err error
-			if c.data, err = json.Marshal(encrypt(w.cipher.Load(), e.value)); err != nil && !w.leaveOut(&c, err) {
+			if c.data, err = json.Marshal(encrypt(w.writeCipher(), e.value)); err != nil && !w.leaveOut(&c, err) {
 				return nil, err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // leaderTTL is the seconds for which a dead leader keeps its place. Safety does not depend on it.
@@ -79,6 +81,9 @@ func (db *DB) oneTerm(ctx context.Context, c Candidate) error {
 		_, err := db.etcd.Revoke(call, clientv3.LeaseID(res.Kvs[0].Lease))
 		return err
 	default:
+		if err := db.deposeIfOld(call, string(res.Kvs[0].Value), res.Header.Revision); err != nil {
+			return err
+		}
 		db.follow(c, string(res.Kvs[0].Value))
 	}
 	return db.awaitChange(ctx, res.Header.Revision)
@@ -135,8 +140,9 @@ func (db *DB) stand(ctx context.Context, c Candidate) error {
 		defer cancel()
 		_, _ = db.etcd.Revoke(ctx, grant.ID) // Otherwise it lapses.
 	}()
+	leased := clientv3.WithLease(grant.ID)
 	won, err := db.etcd.Txn(call).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", 0)).
-		Then(clientv3.OpPut(leaderKey, db.config.Advertise, clientv3.WithLease(grant.ID))).Commit()
+		Then(clientv3.OpPut(leaderKey, db.config.Advertise, leased), clientv3.OpPut(leaderVersionKey, fmt.Sprint(version.Current), leased)).Commit()
 	if err != nil || !won.Succeeded {
 		return err
 	}

@@ -3,12 +3,15 @@ package index
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // The index has a key of its own, which lies in etcd under the cluster's, like an actor's in its head.
@@ -23,8 +26,20 @@ func (w *Writer) loadKey(ctx context.Context) error {
 		if err := json.Unmarshal(kv.Value, &w.wrapped); err != nil {
 			return err
 		}
-		return w.useKey()
+		err := w.useKey()
+		if errors.Is(err, keyring.ErrNoKey) && w.version.Load() < version.SealedIndex {
+			w.wrapped, err = keyring.Wrapped{}, nil // An older leader has changed the cluster's key. This one has encrypted nothing.
+		}
+		return err
 	})
+}
+
+// writeCipher returns nil while the index has no key, or an older controller may have to read it.
+func (w *Writer) writeCipher() *keyring.Cipher {
+	if w.version.Load() < version.SealedIndex {
+		return nil
+	}
+	return w.cipher.Load()
 }
 
 func (w *Writer) useKey() error {
@@ -36,8 +51,8 @@ func (w *Writer) useKey() error {
 	return err
 }
 
-// Rewrap puts the index's key under the cluster's key in use, and makes one if there is none. Later writes are encrypted.
-// It comes after [Writer.Load], and is for one goroutine.
+// Rewrap puts the index's key under the cluster's key in use, and makes one if there is none. Later writes are encrypted
+// if the version allows. It comes after [Writer.Load], and is for one goroutine.
 func (w *Writer) Rewrap(ctx context.Context) error {
 	wrapped, err := w.db.config.Keys.Rewrap(keyOwner, w.wrapped)
 	if err != nil || wrapped.By == w.storedBy {
@@ -50,7 +65,7 @@ func (w *Writer) Rewrap(ctx context.Context) error {
 	return w.useKey()
 }
 
-// EncryptAll encrypts what was committed before the index had a key. It leaves etcd to other writes for half of the time.
+// EncryptAll encrypts what was committed before the index had a key and a version. It leaves etcd to other writes for half of the time.
 func (w *Writer) EncryptAll(ctx context.Context) error {
 	var ops []clientv3.Op
 	size := 0
@@ -69,7 +84,7 @@ func (w *Writer) EncryptAll(ctx context.Context) error {
 			if value == nil {
 				return err
 			}
-			data, err := json.Marshal(encrypt(w.cipher.Load(), value))
+			data, err := json.Marshal(encrypt(w.writeCipher(), value))
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -52,6 +53,7 @@ func TestEtcdHoldsNoSecretAndALeaderReadsThemAllUnderTheNextKey(t *testing.T) {
 	w, _ := leadWith(t, db)
 	fill(w)
 	w, _ = leadWith(t, db, first)
+	must(t, w.Commit(ctx, []Write{PutVersion(version.SealedIndex)}))
 	must(t, w.EncryptAll(ctx))
 	fill(w)
 	leadWith(t, db, first, next)
@@ -79,20 +81,27 @@ func TestEtcdHoldsNoSecretAndALeaderReadsThemAllUnderTheNextKey(t *testing.T) {
 	}
 }
 
-func TestARecordThatVersion4HasRewrittenIsMadeAgain(t *testing.T) {
+func TestVersion5ReadsEveryRecordUntilTheIndexShutsItOut(t *testing.T) {
 	ctx, db := openAlone(t)
-	key, r := keyring.NewKey(1), secretRecord(1)
-	w, _ := leadWith(t, db, key)
-	must(t, w.Commit(ctx, []Write{Decision(placement.Write{Actor: r}), Decision(placement.Write{Actor: secretRecord(2)}), PutComplete()}))
+	r := secretRecord(1)
+	leadWith(t, db, keyring.NewKey(1))
+	w, _ := leadWith(t, db, keyring.NewKey(2)) // Version 5 has changed the key.
+	must(t, w.Commit(ctx, []Write{Decision(placement.Write{Actor: r})}))
+	must(t, w.EncryptAll(ctx))
 	stored, err := db.etcd.Get(ctx, actorKeys+r.ID)
 	must(t, err)
 	var known placement.Record
-	must(t, json.Unmarshal(stored.Kvs[0].Value, &known))
-	must(t, (&Writer{db: db}).Commit(ctx, []Write{Decision(placement.Write{Actor: &known})}))
-	for range 2 {
-		if _, x := leadWith(t, db, key); len(x.Actors) != 1 || x.Actors[0].ID == r.ID || x.Complete {
-			t.Errorf("the index is %+v", x)
-		}
+	if must(t, json.Unmarshal(stored.Kvs[0].Value, &known)); !reflect.DeepEqual(&known, r) {
+		t.Errorf("version 5 reads %+v", known)
+	}
+
+	must(t, w.Commit(ctx, []Write{PutVersion(version.Current + 1)}))
+	members, err := db.etcd.Get(ctx, memberKeys, clientv3.WithPrefix())
+	if must(t, err); len(members.Kvs) != 1 || json.Unmarshal(members.Kvs[0].Value, &Member{}) == nil {
+		t.Errorf("version 5 can load the members %v", members.Kvs)
+	}
+	if _, err := (&Writer{db: db}).Load(ctx); err == nil {
+		t.Error("this build loads the index of a later one")
 	}
 }
 
@@ -102,6 +111,7 @@ func BenchmarkLoad(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			ctx, db := openAlone(b)
 			w, _ := leadWith(b, db, keys...)
+			must(b, w.Commit(ctx, []Write{PutVersion(version.Current)}))
 			writes := make([]Write, 150_000)
 			for i := range writes {
 				writes[i] = Decision(placement.Write{Actor: secretRecord(i)})

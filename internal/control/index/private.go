@@ -1,7 +1,6 @@
 package index
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"strings"
 
@@ -13,8 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
-// This file encrypts the parts of values that may hold secrets. The rest stays JSON: a controller of version 4 that
-// could not load the index would keep etcd's lead and never answer, so that no newer one could take over.
+// This file encrypts the parts of values that may hold secrets. The rest stays JSON.
 
 // A storedActor is a record as etcd has it. Private, if set, is its privateActor, encrypted.
 type storedActor struct {
@@ -44,9 +42,6 @@ type storedRequest struct {
 	Private []byte `json:"private,omitempty"`
 }
 
-// withheld begins the text that stands for a URL secret. The rest is random, so that a leader of version 4 opens no port to a guess.
-const withheld = "withheld:"
-
 // encrypt returns what to store for the value of a write. The cipher may be nil.
 func encrypt(cipher *keyring.Cipher, value any) any {
 	if r, ok := value.(*placement.Record); ok && cipher == nil && r.Restart != nil && r.Restart.Long() {
@@ -66,9 +61,7 @@ func encrypt(cipher *keyring.Cipher, value any) any {
 	switch v := value.(type) {
 	case *placement.Record:
 		a := storedActor{Record: *v, Private: hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart})}
-		if a.Spec.Args, a.Spec.URLSecret = nil, withheld+rand.Text(); a.Restart != nil {
-			a.Restart = &spec.Restart{}
-		}
+		a.Spec.Args, a.Spec.URLSecret, a.Restart = nil, "", nil
 		return a
 	case ledger.Entry:
 		if answer := v.Answer; answer != nil {
@@ -90,7 +83,6 @@ func decrypt(cipher *keyring.Cipher, stored []byte, private any) error {
 	return cbor.Unmarshal(plain, private)
 }
 
-// addActor leaves out a record whose private part a leader of version 4 has dropped. It is made again from its head.
 func (x *Contents) addActor(cipher *keyring.Cipher, value []byte) error {
 	a, err := decodeActor(value)
 	if err != nil {
@@ -102,9 +94,6 @@ func (x *Contents) addActor(cipher *keyring.Cipher, value []byte) error {
 			return err
 		}
 		a.Spec.Args, a.Spec.URLSecret, a.Restart = p.Args, p.URLSecret, p.Restart
-	} else if strings.HasPrefix(a.Spec.URLSecret, withheld) {
-		x.stripped = append(x.stripped, Write{key: actorKeys + a.ID})
-		return nil
 	}
 	x.loaded = append(x.loaded, &a.Record)
 	return nil
@@ -123,7 +112,7 @@ func decodeRequest(cipher *keyring.Cipher, value []byte) (ledger.Entry, error) {
 func plainValue(key string, stored []byte) (any, error) {
 	if strings.HasPrefix(key, actorKeys) {
 		a, err := decodeActor(stored)
-		if err != nil || strings.HasPrefix(a.Spec.URLSecret, withheld) {
+		if err != nil || a.Private != nil {
 			return nil, err
 		}
 		return &a.Record, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
@@ -24,7 +25,8 @@ const (
 	workerKeys   = indexPrefix + "workers/"
 	leaseKeys    = indexPrefix + "leases/"
 	memberKeys   = indexPrefix + "members/"
-	noteKeys     = indexPrefix + "bundles/"
+	noteKeys     = indexPrefix + "notes/"
+	bundleKeys   = indexPrefix + "bundles/"
 	releasedKeys = indexPrefix + "released/"
 	haltedKey    = indexPrefix + "halted"
 	serialKey    = indexPrefix + "serial"
@@ -55,8 +57,10 @@ type Member struct {
 // Contents are all that the index holds.
 type Contents struct {
 	placement.Index
+	// Version is the cluster's, or [version.Oldest] if that is below [version.SealedIndex].
+	Version version.Version
 	Members []Member
-	// Notes may have yet to reach their feeds. Released has, by tenant, the key of a note up to which all have.
+	// Notes, by their [Write.Key], may have yet to reach their feeds. Released has, by tenant, the key of a note up to which all have.
 	Notes    map[string]Notes
 	Released map[string]string
 	// Complete says that every head in the store has its record.
@@ -64,9 +68,8 @@ type Contents struct {
 	// Recovery names the last recovery of the store since which all heads have been looked at.
 	Recovery string
 	serial   uint64
-	// loaded becomes Actors, which would be copied each time that it grew. Stripped deletes the records that are left out.
-	loaded   []*placement.Record
-	stripped []Write
+	// loaded becomes Actors, which would be copied each time that it grew.
+	loaded []*placement.Record
 }
 
 func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
@@ -77,10 +80,10 @@ func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 		return appendJSON(&x.Nodes, value)
 	case strings.HasPrefix(key, leaseKeys):
 		return appendJSON(&x.Leases, value)
-	case strings.HasPrefix(key, memberKeys):
+	case strings.HasPrefix(key, memberKeys) && key != versionKey:
 		return appendJSON(&x.Members, value)
-	case strings.HasPrefix(key, noteKeys):
-		return setJSON(&x.Notes, key[len(noteKeys):], value)
+	case strings.HasPrefix(key, noteKeys), strings.HasPrefix(key, bundleKeys):
+		return setJSON(&x.Notes, key, value)
 	case strings.HasPrefix(key, releasedKeys):
 		return setJSON(&x.Released, key[len(releasedKeys):], value)
 	case key == haltedKey:
@@ -118,6 +121,9 @@ type Write struct {
 	// tied puts it in one transaction with the next write, if there is one.
 	tied bool
 }
+
+// Key returns the key that it changes.
+func (w Write) Key() string { return w.key }
 
 // Decision returns the write for one of the scheduler's.
 func Decision(w placement.Write) (e Write) {
@@ -163,8 +169,11 @@ func (n *Notes) MarshalJSON() ([]byte, error) {
 	return json.Marshal(record)
 }
 
-// UnmarshalJSON implements [json.Unmarshaler].
+// UnmarshalJSON implements [json.Unmarshaler]. It also reads what [PutNote] stores.
 func (n *Notes) UnmarshalJSON(data []byte) error {
+	if data[0] == '{' {
+		return appendJSON((*[]feed.Note)(n), data)
+	}
 	var record []byte
 	if err := json.Unmarshal(data, &record); err != nil {
 		return err
@@ -174,11 +183,20 @@ func (n *Notes) UnmarshalJSON(data []byte) error {
 
 // PutNotes keeps notes for their feeds, in one transaction with the next write. They may grow until the commit begins.
 func PutNotes(key string, notes *Notes) Write {
-	return Write{key: noteKeys + key, value: notes, tied: true}
+	return Write{key: bundleKeys + key, value: notes, tied: true}
 }
 
-// DeleteNotes forgets them.
-func DeleteNotes(key string) Write { return Write{key: noteKeys + key} }
+// PutNote is PutNotes for one note, in the format from before [version.SealedIndex].
+func PutNote(note feed.Note) Write {
+	type stored struct {
+		feed.Note
+		Indexed bool `json:"indexed"` // Version 5 deletes only such notes.
+	}
+	return Write{key: noteKeys + note.Key, value: stored{note, true}, tied: true}
+}
+
+// DeleteNotes forgets the notes under a [Write.Key].
+func DeleteNotes(key string) Write { return Write{key: key} }
 
 // PutReleased sets a tenant's entry in the Released of [Contents].
 func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + tenant, value: key} }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -27,6 +28,8 @@ type Writer struct {
 	wrapped  keyring.Wrapped
 	storedBy string
 	cipher   atomic.Pointer[keyring.Cipher]
+	// version is the one whose format is written.
+	version version.Cluster
 	// incomplete says that this term has left an actor's record out.
 	incomplete atomic.Bool
 }
@@ -38,6 +41,9 @@ func (w *Writer) whileLeading(ctx context.Context) clientv3.Txn {
 
 // Load reads the index. It fails with [keyring.ErrNoKey] if the controller cannot decrypt that.
 func (w *Writer) Load(ctx context.Context) (*Contents, error) {
+	if err := w.loadVersion(ctx); err != nil {
+		return nil, fmt.Errorf("load index: %w", err)
+	}
 	if err := w.loadKey(ctx); err != nil {
 		return nil, fmt.Errorf("load index: %w", err)
 	}
@@ -62,17 +68,14 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	// The actors' keys come before all others.
 	x := &parts[len(splits)]
 	for _, part := range parts[:len(splits)] {
-		x.loaded, x.stripped = append(x.loaded, part.loaded...), append(x.stripped, part.stripped...)
+		x.loaded = append(x.loaded, part.loaded...)
 	}
 	x.Actors = make([]placement.Record, len(x.loaded))
 	for i, r := range x.loaded {
 		x.Actors[i] = *r
 	}
-	if len(x.stripped) == 0 {
-		return x, nil
-	}
-	x.Complete = false
-	return x, w.Commit(ctx, append([]Write{{key: completeKey}}, x.stripped...))
+	x.Version = w.version.Load()
+	return x, nil
 }
 
 // LoadRequests reads what earlier leaders have stored of the calls with a request id.

@@ -27,7 +27,7 @@ func (ms *Members) confineWorkers() {
 }
 
 // A Succession keeps the lead from a controller that has been downgraded, or added from an old release, after workers were confined.
-// Under that one no actor could start or fail over.
+// Under that one no actor could start or fail over. From [version.SealedIndex] on, the index also shuts such a controller out.
 type Succession struct {
 	Store  blob.Store
 	Depose func(ctx context.Context, address string) error

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pki/pkitest"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -75,7 +76,7 @@ func nextNoter(t testing.TB, w *index.Writer) *noter {
 	check(t, err)
 	ended, end := context.WithCancel(t.Context())
 	end()
-	term := &Term{ctx: ended, sched: placement.New(0, placement.Config{}), timer: time.NewTimer(0), warm: make(chan struct{}), start: time.Now()}
+	term := &Term{ctx: ended, indexVersion: version.Current, sched: placement.New(0, placement.Config{}), timer: time.NewTimer(0), warm: make(chan struct{}), start: time.Now()}
 	return newNoter(term, x)
 }
 
@@ -85,6 +86,25 @@ func commit(t testing.TB, w *index.Writer, n *noter) int {
 	n.t.next = batch{}
 	check(t, w.Commit(t.Context(), entries))
 	return len(entries)
+}
+
+func TestNotesKeepTheFormatOfVersion5UntilTheClusterHasLeftIt(t *testing.T) {
+	w := openIndex(t)
+	n := nextNoter(t, w)
+	n.t.indexVersion = version.Oldest
+	n.keepLocked(feed.Note{Event: feed.Event{Kind: feed.Drain, Actor: "1", Name: "a"}})
+	key := slices.Collect(maps.Keys(n.bundles))[0]
+	if got := n.t.next.entries[0].Key(); got != "/stet/v1/index/notes/"+key {
+		t.Errorf("version 5 does not read %s", got)
+	}
+	commit(t, w, n)
+	if n = nextNoter(t, w); n.bundles[key] == nil {
+		t.Fatal("the next leader lacks the note")
+	}
+	n.Release([]*feed.Note{{Key: key}})
+	if commit(t, w, n); len(nextNoter(t, w).bundles) != 0 {
+		t.Error("the note outlives its release")
+	}
 }
 
 // A drain takes effect with the next batch of writes, after which the leader may die.

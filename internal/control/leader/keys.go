@@ -109,15 +109,27 @@ func (ks *Keys) step() error {
 			return err
 		}
 	}
-	if choice, _ = ks.state(); choice.ID == "" || choice.Complete && choice.Recovery == recovery || !chans.IsClosed(ks.t.usable) {
+	if choice, _ = ks.state(); choice.ID == "" || ks.done(choice, recovery) || !chans.IsClosed(ks.t.usable) {
 		return nil
 	}
 	return ks.complete(choice.ID, recovery)
 }
 
+// sealed reports whether the cluster's version lets the index be encrypted.
+func (ks *Keys) sealed() (sealed bool) {
+	ks.t.look(func(time.Duration) { sealed = ks.t.indexVersion >= version.SealedIndex })
+	return sealed
+}
+
+// done reports whether a choice leaves nothing to bring under its key.
+func (ks *Keys) done(c keyring.Choice, recovery string) bool {
+	return c.Complete && c.Recovery == recovery && (c.Index || !ks.sealed())
+}
+
 // complete brings every actor under the key with an ID. Until it has, the store tells a later leader to do so.
 func (ks *Keys) complete(id, recovery string) error {
-	if err := ks.change(func(c keyring.Choice) keyring.Choice { c.Complete = false; return c }); err != nil {
+	sealed := ks.sealed()
+	if err := ks.change(func(c keyring.Choice) keyring.Choice { c.Complete, c.Index = false, c.Index || sealed; return c }); err != nil {
 		return err
 	}
 	ks.mu.Lock()
@@ -148,7 +160,7 @@ func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
 	}
 	choice := stored
 	if last, _ := ks.state(); last.ID != "" && (stored.ID == "" || last.Serial > stored.Serial) { // A recovery has taken it back.
-		choice = keyring.Choice{ID: last.ID, Serial: last.Serial}
+		choice = keyring.Choice{ID: last.ID, Serial: last.Serial, Index: last.Index}
 	}
 	if choice = edit(choice); choice != stored {
 		data, _ := json.Marshal(choice) // It holds only text and numbers.
@@ -157,7 +169,9 @@ func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
 		}
 		slog.Info("the cluster's key", "id", choice.ID, "complete", choice.Complete)
 	}
-	if choice.ID != "" {
+	if choice.Index {
+		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.SealedIndex) })
+	} else if choice.ID != "" {
 		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.Encrypted) })
 	}
 	ks.mu.Lock()
@@ -185,7 +199,7 @@ func (ks *Keys) successor(c keyring.Choice) (_ keyring.Choice, obstacles []strin
 		obstacles = ks.obstacles(newest.ID())
 	}
 	if len(obstacles) == 0 {
-		return keyring.Choice{ID: newest.ID(), Serial: newest.Serial}, nil
+		return keyring.Choice{ID: newest.ID(), Serial: newest.Serial, Index: c.Index}, nil
 	}
 	if founding, ok := ks.t.config.Keys.Founding(); ok && c.ID == "" {
 		c = keyring.Choice{ID: founding.ID()}
@@ -236,7 +250,7 @@ func (ks *Keys) rewrapAll() error {
 // Describe says which key is in use and, if wanted is the ID of another, why that one is not.
 func (ks *Keys) Describe(wanted string) *v1.DescribeKeyResponse {
 	choice, failure := ks.state()
-	res := &v1.DescribeKeyResponse{Id: choice.ID, Complete: choice.Complete && choice.Recovery == *ks.t.Heads.followed.Load()}
+	res := &v1.DescribeKeyResponse{Id: choice.ID, Complete: ks.done(choice, *ks.t.Heads.followed.Load())}
 	if _, res.Obstacles = ks.successor(choice); wanted != "" && wanted != choice.ID {
 		res.Obstacles = ks.obstacles(wanted)
 	}

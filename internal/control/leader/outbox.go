@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/index"
 )
@@ -22,12 +23,19 @@ type bundle struct {
 
 // indexLocked puts a note in the next batch. That of a request comes right before the wish, and so in its transaction.
 func (n *noter) indexLocked(note feed.Note) {
+	if n.t.indexVersion < version.SealedIndex {
+		put := index.PutNote(note)
+		n.t.queueLocked(put)
+		n.hold(&bundle{key: put.Key()}, note)
+		return
+	}
 	next := &n.t.next
 	b := next.bundle
 	if b == nil || b.unreleased == 0 || b.bytes >= maxBundleBytes || note.Kind.IsRequest() && b.place != len(next.entries)-1 {
-		b = &bundle{key: n.keyLocked(), notes: &index.Notes{}, place: len(next.entries)}
-		next.bundle = b
-		n.t.queueLocked(index.PutNotes(b.key, b.notes))
+		b = &bundle{notes: &index.Notes{}, place: len(next.entries)}
+		put := index.PutNotes(n.keyLocked(), b.notes)
+		b.key, next.bundle = put.Key(), b
+		n.t.queueLocked(put)
 	}
 	*b.notes = append(*b.notes, note)
 	b.bytes += 256 + len(note.Name)

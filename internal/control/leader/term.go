@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/peer"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -88,6 +89,8 @@ type Term struct {
 	mu    sync.Mutex // Guards the rest.
 	sched *placement.Scheduler
 	next  batch
+	// indexVersion is the Version of [index.Contents] once next is written.
+	indexVersion version.Version
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
@@ -114,12 +117,13 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		return nil, err
 	}
 	t := &Term{
-		config: config, ctx: ctx, start: time.Now(), complete: x.Complete,
+		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, indexVersion: x.Version,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}
+	t.sched.RequireVersion(x.Version)
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
@@ -226,6 +230,10 @@ func (t *Term) do(f func(now time.Duration)) {
 			t.Heads.wrapped.Delete(id)
 		}
 		t.notifyLocked(id)
+	}
+	if v := t.sched.Version(); v > t.indexVersion && v >= version.SealedIndex && v <= version.Current {
+		t.indexVersion = v
+		t.queueLocked(index.PutVersion(v))
 	}
 	if len(t.next.entries)+len(t.next.commands) > 0 {
 		chans.Signal(t.queued)

@@ -20,6 +20,8 @@ type Choice struct {
 	// Complete says that it wraps the keys of every actor, and has been found to since the store's recovery of that name.
 	Complete bool   `json:"complete,omitempty"`
 	Recovery string `json:"recovery,omitempty"`
+	// Index says that the cluster's version lets the index be encrypted, and that Complete covers it.
+	Index bool `json:"index,omitempty"`
 }
 
 // A MissingError means that a [Cluster] lacks the key that is in use. It is an [ErrNoKey].
