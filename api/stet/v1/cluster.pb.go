@@ -2569,7 +2569,9 @@ type DozeRequest struct {
 	// If not 0, the actor has a job or a timer, for which it must run again so soon.
 	WakeAfterMs int64 `protobuf:"varint,2,opt,name=wake_after_ms,json=wakeAfterMs,proto3" json:"wake_after_ms,omitempty"`
 	// For how long it will by then have done nothing that shows.
-	QuietMs       int64 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	QuietMs int64 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	// How long after that each timer ends for which it must be woken in time.
+	PunctualMs    []int64 `protobuf:"varint,4,rep,packed,name=punctual_ms,json=punctualMs,proto3" json:"punctual_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2623,6 +2625,13 @@ func (x *DozeRequest) GetQuietMs() int64 {
 		return x.QuietMs
 	}
 	return 0
+}
+
+func (x *DozeRequest) GetPunctualMs() []int64 {
+	if x != nil {
+		return x.PunctualMs
+	}
+	return nil
 }
 
 type DozeResponse struct {
@@ -3364,11 +3373,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\rResizeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\",\n" +
 	"\x0eResizeResponse\x12\x1a\n" +
-	"\boutgrown\x18\x01 \x01(\bR\boutgrown\"\\\n" +
+	"\boutgrown\x18\x01 \x01(\bR\boutgrown\"}\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rwake_after_ms\x18\x02 \x01(\x03R\vwakeAfterMs\x12\x19\n" +
-	"\bquiet_ms\x18\x03 \x01(\x03R\aquietMs\"\x0e\n" +
+	"\bquiet_ms\x18\x03 \x01(\x03R\aquietMs\x12\x1f\n" +
+	"\vpunctual_ms\x18\x04 \x03(\x03R\n" +
+	"punctualMs\"\x0e\n" +
 	"\fDozeResponse\"'\n" +
 	"\x11AdmitLabelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +

@@ -52,6 +52,8 @@ type Actor struct {
 	WakeAt time.Time `json:"wake_at,omitzero"`
 	// Quiet is for how long it will have done nothing that shows at WakeAt.
 	Quiet time.Duration `json:"quiet,omitempty"`
+	// Punctual has the ends of the timers that it is woken for in time, counted from WakeAt.
+	Punctual []time.Duration `json:"punctual,omitempty"`
 	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
 	DurableReplies bool `json:"durable_replies,omitempty"`
 	// DurableConnections does so for all that it sends, and has every connection outlive a failover.

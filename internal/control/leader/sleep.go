@@ -54,7 +54,7 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 		return connect.NewResponse(&v1.DozeResponse{}), nil
 	}
 	if at := rs.t.Expiry(time.Duration(req.Msg.WakeAfterMs) * time.Millisecond); !at.Equal(v.Spec.WakeAt) {
-		if err := rs.t.setWake(ctx, v.ID, at, time.Duration(req.Msg.QuietMs)*time.Millisecond, mayDoze); err != nil {
+		if err := rs.t.setWake(ctx, v.ID, at, req.Msg, mayDoze); err != nil {
 			return nil, err
 		}
 	}
@@ -68,7 +68,7 @@ func (rs Routes) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest])
 }
 
 // setWake stores when an actor must run again, if that is still needed when its turn comes. In its head, that outlives the index.
-func (t *Term) setWake(ctx context.Context, id string, at time.Time, quiet time.Duration, needed func(placement.View) bool) error {
+func (t *Term) setWake(ctx context.Context, id string, at time.Time, req *v1.DozeRequest, needed func(placement.View) bool) error {
 	end, err := t.Heads.Take(ctx, id)
 	if err != nil {
 		return err
@@ -81,7 +81,10 @@ func (t *Term) setWake(ctx context.Context, id string, at time.Time, quiet time.
 	defer cancel()
 	h, err := t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
 		a := t.Heads.Spec(h)
-		a.WakeAt, a.Quiet = at, quiet
+		a.WakeAt, a.Quiet, a.Punctual = at, time.Duration(req.QuietMs)*time.Millisecond, nil
+		for _, ms := range req.PunctualMs {
+			a.Punctual = append(a.Punctual, time.Duration(ms)*time.Millisecond)
+		}
 		return a, nil
 	})
 	if err == nil {

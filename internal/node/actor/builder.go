@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -46,8 +47,11 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		in.updateStatus(func(s *Status) { s.Needs = lastingNeeds(needs.CPU) })
-		if sleptThroughJob := plan.Why == life.Resume && !actor.WakeAt.IsZero() && plan.Head.RollbackID == 0; sleptThroughJob || plan.Why == life.Recovery {
+		switch plan.Why {
+		case life.Recovery:
 			needs = needs.Later()
+		case life.Resume:
+			needs.Monotonic += plan.Head.Slept(wallclock.Now(), needs.Away)
 		}
 		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan, needs)
 	}

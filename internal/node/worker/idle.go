@@ -13,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/node/actor"
 )
 
@@ -112,13 +113,17 @@ func (r *running) idle() bool {
 // doze asks the leader to suspend the instance whenever it has been idle for long enough.
 func (w *worker) doze(r *running) {
 	after := r.Spec().IdleAfter
-	r.idleness.timers.begin(time.Now(), r.Spec())
+	r.idleness.timers.begin(time.Now(), r.Spec().WakeAt.Sub(wallclock.Now()), r.Spec())
 	for wait := time.Duration(0); after > 0 && timers.Sleep(r.ctx, wait) == nil; {
 		r.idleness.wakeable.Store(w.cluster.Load() >= version.Controls)
 		wake, idle := r.look()
 		if wait = after / idleLooks; idle {
 			r.idleness.ask(time.Now(), wake)
-			req := &v1.DozeRequest{Id: r.ID(), WakeAfterMs: wake.Milliseconds(), QuietMs: r.idleness.timers.quietAt(time.Now().Add(wake)).Milliseconds()}
+			quiet, punctual := r.idleness.timers.at(time.Now().Add(wake))
+			req := &v1.DozeRequest{Id: r.ID(), WakeAfterMs: wake.Milliseconds(), QuietMs: quiet.Milliseconds()}
+			for _, left := range punctual {
+				req.PunctualMs = append(req.PunctualMs, left.Milliseconds())
+			}
 			ctx, cancel := context.WithTimeout(w.ctx, transferTimeout(r.Status().Memory))
 			_, err := w.control.Doze(ctx, connect.NewRequest(req))
 			cancel()

@@ -17,6 +17,8 @@ const (
 	deedCPU = time.Second
 	// An instance that begins within wakeSlack of its WakeAt has been woken for that.
 	wakeSlack = 30 * time.Second
+	// Of the punctual timers, the earliest maxPunctual are kept. Those that end within sameEnd count as one.
+	maxPunctual, sameEnd = 64, 100 * time.Millisecond
 )
 
 // serverTimers decides when an actor must run for those timers. The zero value is ready.
@@ -27,17 +29,45 @@ type serverTimers struct {
 	// last is the sign at that deed, or this instance's first. seen is its time.
 	last sign
 	seen time.Time
-	// due is the end of the earliest timer that is kept punctually.
-	due time.Time
+	// dues has the ends of the timers that are kept punctually, in order.
+	dues []time.Time
 }
 
-// begin carries the quiet time over a sleep. An actor that was woken for a timer stays until that has ended.
-func (t *serverTimers) begin(now time.Time, a spec.Actor) {
+// begin carries the quiet time and the punctual timers over a sleep, which has ended early by so much.
+// An actor that was woken for a timer stays until that has ended.
+func (t *serverTimers) begin(now time.Time, early time.Duration, a spec.Actor) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.deed = now; now.Sub(a.WakeAt).Abs() < wakeSlack {
-		t.deed, t.due = now.Add(-a.Quiet), now.Add(wakeAhead)
+	if t.deed = now; early.Abs() >= wakeSlack {
+		return
 	}
+	woken := now.Add(max(early, 0))
+	t.deed, t.dues = woken.Add(-a.Quiet), []time.Time{woken.Add(wakeAhead)}
+	for _, left := range a.Punctual {
+		t.dues = append(t.dues, now.Add(early+left))
+	}
+	slices.SortFunc(t.dues, time.Time.Compare)
+}
+
+// followLocked brings the dues up to date with the timers that show. A due that no longer shows stays only if it is the first or near.
+// A timer takes the place of a due only if it is far, so that one tick cannot pass its punctuality on to the next.
+func (t *serverTimers) followLocked(now time.Time, showing []time.Duration, punctual func(left time.Duration) bool) {
+	const near = 2 * wakeAhead
+	var dues []time.Time
+	for _, due := range t.dues {
+		if left := due.Sub(now); left >= 0 && (dues == nil || left <= near) {
+			dues = append(dues, due)
+		}
+	}
+	for _, left := range showing {
+		same := func(due time.Time) bool { return (due.Sub(now) - left).Abs() < wakeAhead } // A restore delays it.
+		if punctual(left) || left > near && slices.ContainsFunc(t.dues, same) {
+			dues = append(dues, now.Add(left))
+		}
+	}
+	slices.SortFunc(dues, time.Time.Compare)
+	dues = slices.CompactFunc(dues, func(a, b time.Time) bool { return a.Sub(b).Abs() < sameEnd })
+	t.dues = dues[:min(len(dues), maxPunctual)]
 }
 
 // next returns how soon the actor must run, or false if it has no such timer. After is its idle time.
@@ -52,22 +82,22 @@ func (t *serverTimers) next(now time.Time, s sign, after time.Duration) (next ti
 		t.deed, t.last, t.seen = now, s, now
 	}
 	quiet := now.Sub(t.deed)
-	for _, left := range s.Timers {
-		if end := now.Add(left); left > after && quiet/punctualFactor < after && (end.Before(t.due) || t.due.Before(now)) {
-			t.due = end
-		}
-	}
+	t.followLocked(now, s.Timers, func(left time.Duration) bool { return left > after && quiet/punctualFactor < after })
 	if pending = len(s.Timers) > 0; pending {
 		next = max(slices.Min(s.Timers), quiet, leastNap(after))
 	}
-	if left := t.due.Sub(now); left >= 0 && (!pending || left < next) {
-		return left, true
+	if len(t.dues) > 0 && (!pending || t.dues[0].Sub(now) < next) {
+		return t.dues[0].Sub(now), true
 	}
 	return next, pending
 }
 
-func (t *serverTimers) quietAt(at time.Time) time.Duration {
+// at returns the Quiet and Punctual of [spec.Actor] for a time to wake.
+func (t *serverTimers) at(wake time.Time) (quiet time.Duration, punctual []time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return at.Sub(t.deed)
+	for _, due := range t.dues {
+		punctual = append(punctual, due.Sub(wake))
+	}
+	return wake.Sub(t.deed), punctual
 }

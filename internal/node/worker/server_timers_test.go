@@ -10,18 +10,23 @@ import (
 )
 
 // napUntil has a server sleep whenever it may, until it runs at or after end. It returns when that is, and how often it was woken.
-func napUntil(end, after time.Duration, earliest func(now time.Duration) time.Duration) (now time.Duration, wakes int) {
+func napUntil(end, after time.Duration, loops ...func(now time.Duration) time.Duration) (now time.Duration, wakes int) {
 	start, a := time.Unix(1e9, 0), spec.Actor{}
 	for ; now < end; wakes++ {
 		var timers serverTimers
 		var s sign
 		var next time.Duration
-		timers.begin(start.Add(now), a)
+		timers.begin(start.Add(now), a.WakeAt.Sub(start.Add(now)), a)
 		for busy := now; ; now += min(after/idleLooks, end-now) {
 			if now == end {
 				return now, wakes
 			}
-			s.Timers = []time.Duration{earliest(now)}
+			s.Timers = nil
+			for _, earliest := range loops {
+				if left := earliest(now); left > 0 {
+					s.Timers = append(s.Timers, left)
+				}
+			}
 			if next, _ = timers.next(start.Add(now), s, after); next < 2*wakeAhead {
 				busy = now
 			} else if now-busy >= after {
@@ -29,9 +34,32 @@ func napUntil(end, after time.Duration, earliest func(now time.Duration) time.Du
 			}
 		}
 		now += next - wakeAhead
-		a.WakeAt, a.Quiet = start.Add(now), timers.quietAt(start.Add(now))
+		a.WakeAt = start.Add(now)
+		a.Quiet, a.Punctual = timers.at(a.WakeAt)
 	}
 	return now, wakes
+}
+
+func TestTheTimerOfEachServerEndsOnTime(t *testing.T) {
+	var loops []func(time.Duration) time.Duration
+	for _, end := range []time.Duration{45 * time.Second, 48 * time.Second, time.Minute, 200 * time.Second, 230 * time.Second} {
+		loops = append(loops, func(now time.Duration) time.Duration { return end - now })
+		if at, _ := napUntil(end, 2*time.Second, loops...); at != end {
+			t.Errorf("a timer of %v ended after %v", end, at)
+		}
+	}
+}
+
+func TestAnEarlyWakeKeepsATimerPunctual(t *testing.T) {
+	const early = 20 * time.Second
+	var timers serverTimers
+	var s sign
+	start := time.Unix(1e9, 0)
+	timers.begin(start, early, spec.Actor{Quiet: 55 * time.Second})
+	s.Timers = []time.Duration{early - time.Second}
+	if next, _ := timers.next(start.Add(wakeAhead+time.Second), s, 2*time.Second); next != s.Timers[0] {
+		t.Errorf("it runs in %v for a timer in %v", next, s.Timers[0])
+	}
 }
 
 func TestAServersJobGoesOnAndItsHousekeepingSeldomWakesIt(t *testing.T) {

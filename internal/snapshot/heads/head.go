@@ -64,6 +64,8 @@ type Head struct {
 	Due bool `json:"due,omitempty"`
 	// Rest is why a Suspended head rests. An older release drops it, and goes by what [spec.Actor.AtRest] has changed.
 	Rest spec.Rest `json:"rest,omitempty"`
+	// SleptUntil is when a suspension last ended a sleep through which the actor's timers went on.
+	SleptUntil time.Time `json:"slept_until,omitzero"`
 	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.
 	LastOwner Owner `json:"last_owner,omitzero"`
 	// StopNote is set while a leader that cannot reach the owner wants it to stop.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // Create writes the first head of an actor, at generation 0. Its first owner,
@@ -120,6 +121,9 @@ func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest) (Head, er
 		if h.Owned() || h.State == Exited || h.State == Removed {
 			return ErrFenced
 		}
+		if h.State == Suspended && why != spec.Asleep && !h.Spec.WakeAt.IsZero() {
+			h.SleptUntil = wallclock.Now()
+		}
 		h.State, h.Due, h.Rest, h.Spec = Suspended, false, why, h.Spec.AtRest(why)
 		if h.Trial != nil { // Only a resumption tries its program now, and the way back must not undo that.
 			h.Trial = new(*h.Trial)
@@ -127,6 +131,17 @@ func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest) (Head, er
 		}
 		return nil
 	})
+}
+
+// Slept returns how much of the time since its last cut, which was away before now, a resumed actor's timers keep.
+func (h Head) Slept(now time.Time, away time.Duration) time.Duration {
+	switch {
+	case h.RollbackID != 0:
+		return 0
+	case !h.Spec.WakeAt.IsZero():
+		return away
+	}
+	return min(max(h.SleptUntil.Sub(now.Add(-away)), 0), away)
 }
 
 // Remove leaves a tombstone, which fences the owner and also bars a later Create.
