@@ -48,3 +48,20 @@ The agents are small, so these are not the figures of the fleet's actors:
 
 The ranges overlap in every row but one: the worst idle agent lost more in all three runs, by 0.04 to 1.65 s. The 3.78 s was not traced. The last row shows that the host was busy, so a change of a tenth would not show.
 An earlier set with `--drains 1 --settle 15s`, on 1c4f17b1, drained the worker in 4.8, 5.0 and 4.8 s, against 9.2, 4.6 and 4.6.
+
+## Version 6's first fixes
+
+eef90c09 and 212938f6 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). The later one has the changes to private file mappings, shared memory, followers' cuts and the store's metadata.
+
+    stet bench --actors 13 --memory 512MiB --files 200MiB --workloads c,node,python --workers 2 --windows 0 --drains 0 --rest 15s --settle 15s --deaths 1
+
+| Each run's | eef90c09 | 212938f6 |
+|---|---|---|
+| p99 of seconds lost, which is the one hot agent's | 2.86, 4.42, 4.48 | 5.24, 3.20, 3.01 |
+| The same, had it died at its oldest cut | 5.98, 4.97, 6.25 | 5.24, 5.02, 5.08 |
+| Median of seconds lost | 2.07, 2.12, 2.08 | 1.94, 2.01, 2.21 |
+| Median pause of typical agents (ms) | 6.1, 5.1, 4.7 | 6.9, 4.8, 6.1 |
+| Longest of all agents' last pauses (ms) | 8.3, 12.9, 6.6 | 10.7, 5.6, 7.0 |
+
+No cost shows beyond the spread of the runs. These agents have half the reference worker's size, and neither shared memory nor large private file mappings.
+A first attempt at the full size filled that machine's disk, under both builds, and gave no figure.
