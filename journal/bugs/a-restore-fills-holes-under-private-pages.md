@@ -11,3 +11,5 @@ Found by a model as tester.
 **Cost.** One `fallocate` for each such piece.
 
 **Test.** `TestARestoreKeepsTheHolesUnderPrivatePages`.
+
+**Attempt to break it, by a model that had not written the fix.** Punching changed the time of a tmpfs's file. It is now put back, and the test checks that.

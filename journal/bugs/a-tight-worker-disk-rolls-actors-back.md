@@ -17,8 +17,16 @@ Found by a model as tester.
 
 Refusing those in placement was only reasoned about: a worker reports no spare room once its largest volume is full, so small actors would have waited beside gigabytes.
 
-**Cost.** On such a disk, rewrites wait, checkpoints of that actor fail, and an image's files are read through the worker each time. An actor waits while no worker has room for what it held at its last cut, which includes its copies of image blocks.
+**Cost.** On such a disk, rewrites wait, checkpoints of that actor fail, and an image's files are read through the worker each time. An actor waits while no worker has room for its files.
 
 **What is left.** A block server of an earlier release keeps the old rule until its actor moves. A volume still fails if something else keeps the disk full for 20 s.
 
 **Tests.** `TestACutWhoseSecondCopiesHaveNoRoomIsGivenUp`, `TestAnImageIsReadWithoutRoomForItsBlocks`, `TestAVolumeOutlastsAMomentOfAFullHostDisk` and `TestAResumeWaitsForRoomOnTheWorkersDisk`.
+
+**Attempt to break it, by a model that had not written the fix.** It found three actors that the new refusal kept from a worker with room. It never saw a voided cut.
+
+| Refused | Fix | Test |
+|---|---|---|
+| One of those that had filled that very disk | Restores keep less back than the smallest volume does | `TestTheLargestGoesWithoutFirst` |
+| One that had set aside more than the disk with `fallocate` | The head's footprint has a new, optional `files`, without that and without copies. A head that lacks it is not refused | `TestRoomThatIsOnlySetAsideHoldsUpNoResume` |
+| One beside the copy of an unused image | Those count as room | `TestTheCopyOfAnUnusedImageGivesWayToARestore` |

@@ -21,3 +21,6 @@ A marker also looks like swap, so the pause read the page to tell, which filled 
 **Cost,** not measured. The pause grows with the private pages of file mappings: about 0.1 MB for a shell and 2 MB for Python, but all that is written of a large `MAP_PRIVATE` file. If many have changed, one pause is given up first. The worker keeps 16 bytes for each such page.
 
 **Tests.** The stories `rewritten_after_a_discard`, `holes_under_discarded_pages`, `guard_over_a_files_page` and `pages_of_a_file_after_a_failed_pause` of `TestStories`.
+
+**Attempt to break it, by a model that had not written the fix.** It found no wrong byte in 15 moves and 3 failovers. But 32 forks of a process with 128 MiB of such pages paused for 220 to 391 ms, against 19 to 33 before.
+A shared page is now hashed once (`TestPagesOfAFileThatForksShareAreHashedOnce`). One process with 700 MiB paused for 77 ms against 35, on a busy machine, and that stays.

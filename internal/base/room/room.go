@@ -82,10 +82,11 @@ func (d Disk) unpromised(volumes []Volume) int64 {
 	return free
 }
 
-// ForRestores returns how many bytes the files of actors that exist already may take, and still let the smallest volumes grow. It may be negative.
+// ForRestores returns how many bytes the files of actors that exist already may take. It may be negative.
+// It leaves less than Share does, so that actors which have run on a disk together fit it again.
 func (d Disk) ForRestores(volumes []Volume) int64 {
 	kept, _ := d.weigh(volumes)
-	return d.unpromised(volumes) - kept/3
+	return d.unpromised(volumes) - kept/6
 }
 
 // A Pressure says what volumes must do without. Each includes those before it. Block servers outlive an upgrade, so the values stay.

@@ -26,6 +26,9 @@ func TestTheLargestGoesWithoutFirst(t *testing.T) {
 		if d.Free < d.Floor() || spare != 0 {
 			t.Fatalf("seed %d: %+v, with %d to spare", seed, d, spare)
 		}
+		if left := d.ForRestores(volumes); left < 0 {
+			t.Fatalf("seed %d: a restore of them all would lack %d bytes", seed, -left)
+		}
 		for i, v := range volumes {
 			if small := v.Held+v.Owed < volumes[0].Held+1; i > 0 && more[i] > 0 || small && more[i] == 0 {
 				t.Fatalf("seed %d: %+v may have %v more", seed, volumes, more)

@@ -91,3 +91,15 @@ func TestARestoreKeepsTheHolesUnderPrivatePages(t *testing.T) {
 		enginetest.RunC(t, "testdata/bystander.c", "tmpfs")
 	}
 }
+
+func TestPagesOfAFileThatForksShareAreHashedOnce(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, memory.CopyAhead, enginetest.CompileC(t, "testdata/bystander.c"), "forks")
+	out.Expect("ready")
+	if hashed := a.Cut().Memory.Hashed; hashed > 32<<20 {
+		t.Errorf("eight processes share 8 MiB, and the pause hashed %d", hashed>>20)
+	}
+	out.Send("\n")
+	out.Expect("stepped")
+	answer(t, a, "compare")
+}

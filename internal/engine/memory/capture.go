@@ -32,6 +32,7 @@ type Pending struct {
 	ready   int64         // the stage's memory that needed no page fault when the pause began
 	inTwins atomic.Uint64 // the bytes for which it has wanted twins
 	inPause atomic.Uint64 // the bytes that the pause has set out to copy
+	hashed  atomic.Uint64 // the bytes of file mappings that it has hashed
 	dropped time.Duration // about what it has taken to drop freed pages
 	long    bool
 	has     cgroup.Resident // when the pause began
@@ -65,6 +66,8 @@ type Stats struct {
 	InPause uint64
 	// FromTwins is the bytes copied from twins afterwards.
 	FromTwins uint64
+	// Hashed is the bytes of private file mappings that the pause has read to find their changes.
+	Hashed uint64
 	// Long says that the pause would have been given up for its length, had the cut not insisted.
 	Long bool
 }
@@ -102,7 +105,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 			return c.survey(c.parts[i], groups[i])
 		}),
 		c.findLoners,
-		eachPart(func(i int) error { return c.parts[i].compareFilePages() }),
+		c.compareFilePages,
 		c.lend,
 		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
 	)
@@ -338,7 +341,7 @@ func (c *Pending) MappedFiles() (files []fileref.Mapped) {
 
 // Stats says how the cut is held.
 func (c *Pending) Stats() (s Stats) {
-	s.Long = c.long
+	s.Long, s.Hashed = c.long, c.hashed.Load()
 	for _, pt := range c.parts {
 		var later uint64
 		if pt.twin != nil {

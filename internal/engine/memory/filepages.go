@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -63,10 +64,14 @@ func (d digests) note(p stage.Place) {
 // forget makes some of its pages count as changed.
 func (d digests) forget(pages page.Ranges) {
 	for _, r := range pages {
-		for addr := r.Start; addr < r.End; addr += page.Size {
-			*d.at(addr) = xxh3.Uint128{}
-		}
+		clear(d.within(r))
 	}
+}
+
+// within returns the hashes of a run of its pages.
+func (d digests) within(r page.Range) []xxh3.Uint128 {
+	i := sort.Search(len(d.pages), func(i int) bool { return d.pages[i].End > r.Start })
+	return d.hashes[i][(r.Start-d.pages[i].Start)/page.Size:][:r.Len()/page.Size]
 }
 
 // changedSince returns its pages for which old has another hash, or none.
@@ -84,11 +89,11 @@ func (d digests) changedSince(old digests) (changed page.Ranges) {
 
 var digestBuffers pool.Pool[[smallBatch]byte]
 
-// digest reads and hashes private pages of a stopped process.
-func digest(from source, pages page.Ranges) (digests, error) {
-	d, batches := newDigests(pages), slices.Collect(pages.Batches(smallBatch))
+// read hashes some of its pages, in a stopped process.
+func (d digests) read(from source, pages page.Ranges) error {
+	batches := slices.Collect(pages.Batches(smallBatch))
 	var next atomic.Int64
-	return d, parallel.All(min(copiers(), (len(batches)+1)/2), func(int) error {
+	return parallel.All(min(copiers(), (len(batches)+1)/2), func(int) error {
 		buffer := digestBuffers.Get()
 		defer digestBuffers.Put(buffer)
 		for n := next.Add(1); n <= int64(len(batches)); n = next.Add(1) {
@@ -121,22 +126,54 @@ func (s *space) privateIn(pages page.Ranges) (private page.Ranges, _ error) {
 	return private, nil
 }
 
-// compareFilePages adds the private pages of file mappings to the part's data, and the changed ones to its dirty pages.
-// Those are then staged or owed, so their new hashes may stand.
-func (pt *part) compareFilePages() error {
-	private, err := pt.privateIn(spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile && v.hasPrivate }))
+// compareFilePages adds the private pages of file mappings to each part's data, and the changed ones to its dirty pages.
+// A page that relatives share is hashed once.
+func (c *Pending) compareFilePages() error {
+	claims, now := make([]claim, len(c.parts)), make([]digests, len(c.parts))
+	err := c.eachPart(func(i int, pt *part) error {
+		private, err := pt.privateIn(spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile && v.hasPrivate }))
+		claims[i], now[i] = claim{pt.pagemap, private, private}, newDigests(private)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	now, err := digest(source{mem: pt.mem, live: pt.space, alone: pt.alone}, private)
+	shared := findLoans(claims)
+	err = c.eachPart(func(i int, pt *part) error {
+		own := less(now[i].pages, shared[i].pages())
+		c.hashed.Add(own.Len())
+		return now[i].read(source{mem: pt.mem, live: pt.space, alone: pt.alone}, own)
+	})
 	if err != nil {
 		return err
 	}
+	return c.eachPart(func(i int, pt *part) error {
+		for lender, pages := range shared[i] {
+			for _, r := range pages {
+				copy(now[i].within(r), now[lender].within(r))
+			}
+		}
+		pt.noteFilePages(now[i])
+		return nil
+	})
+}
+
+func (c *Pending) eachPart(f func(int, *part) error) error {
+	return parallel.All(len(c.parts), func(i int) error {
+		if err := f(i, c.parts[i]); err != nil {
+			return fmt.Errorf("memory of pid %d: %w", c.parts[i].state.Pids[0], err)
+		}
+		return nil
+	})
+}
+
+// noteFilePages takes the hashes at the cut. The changed pages are then staged or owed, so their new hashes may stand.
+func (pt *part) noteFilePages(now digests) {
+	private := now.pages
 	changed := now.changedSince(pt.filePages)
 	pt.filePages, pt.changedFileBytes = now, changed.Len()
 	pt.data = pt.data.Union(private)
 	pt.dirty = page.Normalize(slices.Concat(pt.dirty, changed, pt.owed.Union(pt.doubted).Intersect(private)))
-	return nil
 }
 
 // stageFilePages stages the owed pages of file mappings, a slice in each stop. Only a failed cut leaves any.

@@ -373,7 +373,8 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 		}
 	}
 	if err == nil {
-		s.filePages, err = digest(source{mem: s.mem, live: s}, inFiles)
+		s.filePages = newDigests(inFiles)
+		err = s.filePages.read(source{mem: s.mem, live: s}, inFiles)
 	}
 	return err
 }

@@ -215,7 +215,13 @@ func (o *Objects) KeepHoles(id ID, r page.Range) error {
 	if fd, ok := o.created[id]; ok {
 		return punchThrough(fd, holes)
 	}
-	return punch(handle, holes)
+	o.punching.Lock()
+	defer o.punching.Unlock()
+	var st unix.Stat_t
+	if err := unix.Fstat(handle, &st); err != nil {
+		return err
+	}
+	return errors.Join(punch(handle, holes), unix.UtimesNano(selfLink(handle), []unix.Timespec{st.Atim, st.Mtim}))
 }
 
 func punch(handle int, holes page.Ranges) error {

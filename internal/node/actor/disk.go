@@ -67,7 +67,7 @@ func (h *Host) Disk() (size, spare int64) {
 	return h.disk.size.Load(), h.disk.spare.Load() + h.disk.mirrored.Load()
 }
 
-// DiskForRestores returns how large the files of an actor that is restored here may be. Mirrors and warm copies give way to those.
+// DiskForRestores returns how large the files of an actor that is restored here may be. Mirrors, warm copies and unused images give way to those.
 func (h *Host) DiskForRestores() int64 {
 	left := h.disk.forRestores.Load() + h.disk.mirrored.Load()
 	h.mu.Lock()
@@ -114,7 +114,7 @@ func (h *Host) limitVolumes() (spare int64) {
 	h.disk.volumes.Store(volumes)
 	h.disk.size.Store(d.Size)
 	h.disk.spare.Store(spare)
-	h.disk.forRestores.Store(d.ForRestores(volumes))
+	h.disk.forRestores.Store(d.ForRestores(volumes) + h.images.unusedSize())
 	pressure := d.Pressure(volumes)
 	for i, in := range instances {
 		in.volume.SetPressure(pressure)
@@ -140,6 +140,15 @@ func (h *Host) limitVolumes() (spare int64) {
 		h.emptySpools()
 	}
 	return spare
+}
+
+// ownFiles returns about how many bytes a restore of the flushed volume would put on its worker's disk.
+func (in *saver) ownFiles() int64 {
+	u, _ := in.volume.Usage() // It fails only as the instance ends.
+	if writer := in.writer.Load(); writer != nil && in.volume.Fetching() {
+		u.Held = max(u.Held, writer.Head().Footprint.Files)
+	}
+	return max(0, min(u.Held, u.Used-in.record.ImageSize))
 }
 
 func (in *parts) diskRoom() int64 {

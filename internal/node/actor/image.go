@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/host/volume"
@@ -81,6 +83,28 @@ func (c *imageCache) dropUnused() {
 			m.expiry.Reset(0)
 		}
 	}
+}
+
+// unusedSize returns the bytes that dropUnused would free.
+func (c *imageCache) unusedSize() (size int64) {
+	var dirs []string
+	c.mu.Lock()
+	for build, m := range c.copies {
+		if m.users == 0 {
+			dirs = append(dirs, c.cache(build))
+		}
+	}
+	c.mu.Unlock()
+	for _, dir := range dirs {
+		packs, _ := os.ReadDir(dir) // It may have expired.
+		for _, pack := range packs {
+			var st unix.Stat_t
+			if unix.Stat(filepath.Join(dir, pack.Name()), &st) == nil {
+				size += st.Blocks * 512
+			}
+		}
+	}
+	return size
 }
 
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.

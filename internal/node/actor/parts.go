@@ -186,11 +186,12 @@ func (in *parts) readStatus() Status {
 }
 
 // footprint returns what a worker needs room for, to restore the actor as it is now.
-func (in *parts) footprint() format.Footprint {
+func (in *saver) footprint() format.Footprint {
+	files := in.ownFiles()
 	r, _ := in.sandbox.Cgroup().Resident() // It fails only as the instance ends.
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return format.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk, Limit: r.Limit - r.Extra}
+	return format.Footprint{Memory: r.Private + r.Shared, Disk: in.status.Disk, Files: files, Limit: r.Limit - r.Extra}
 }
 
 func (in *parts) updateStatus(change func(*Status)) {

@@ -29,7 +29,7 @@ func (l *life) reserve(h heads.Head) error {
 	}
 	return cmp.Or(
 		l.reserveOf("memory", h.Footprint.Memory, n.Room, func(l *life) *int64 { return &l.reserved }),
-		l.reserveOf("disk", h.Footprint.Disk, n.DiskRoom, func(l *life) *int64 { return &l.reservedDisk }),
+		l.reserveOf("disk", h.Footprint.Files, n.DiskRoom, func(l *life) *int64 { return &l.reservedDisk }),
 		n.refusal())
 }
 

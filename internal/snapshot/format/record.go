@@ -143,6 +143,8 @@ var ErrCorrupt = errors.New("corrupt snapshot")
 type Footprint struct {
 	Memory int64 `json:"memory,omitempty"`
 	Disk   int64 `json:"disk,omitempty"`
+	// Files is the part of Disk that a restore needs, if that was recorded. It has no copies, and nothing that fallocate has only set aside.
+	Files int64 `json:"files,omitempty"`
 	// Limit is the one on memory that it had, if that was recorded.
 	Limit int64 `json:"limit,omitempty"`
 }

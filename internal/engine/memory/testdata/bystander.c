@@ -82,7 +82,10 @@ static void hollows(int fd) {
 	memset(p + 4 * MIB, 'p', 4 * MIB);
 	CHECK(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2 * MIB, 6 * MIB) == 0);
 	long before = blocks(fd);
+	struct stat was, is;
+	CHECK(fstat(fd, &was) == 0);
 	checkpoint();
+	CHECK(fstat(fd, &is) == 0 && !memcmp(&is.st_mtim, &was.st_mtim, sizeof is.st_mtim));
 	char c;
 	CHECK(blocks(fd) == before && pread(fd, &c, 1, 0) == 1 && c == 'f' && p[0] == 'p' && !memcmp(p, p + 1, 8 * MIB - 1));
 	kill(child, SIGKILL);
@@ -111,11 +114,21 @@ static void unmounts(void) {
 	}
 }
 
+static void forks(void) {
+	char *p = memset(map(0, 8 * MIB, MAP_PRIVATE, memfd(8 * MIB)), 'p', 8 * MIB);
+	for (int i = 0; i < 7; i++)
+		if (fork() == 0) for (p[i * MIB] = 'c';;) pause();
+	ask("ready");
+	memset(p + MIB, 'q', MIB);
+	ask("stepped");
+}
+
 int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "replaces")) replaces();
 	if (!strcmp(argv[1], "frees")) frees();
 	if (!strcmp(argv[1], "punches")) punches();
 	if (!strcmp(argv[1], "segments")) segments();
+	if (!strcmp(argv[1], "forks")) forks();
 	if (!strcmp(argv[1], "unmounts")) unmounts();
 	if (!strcmp(argv[1], "memfd")) hollows(memfd(0));
 	if (!strcmp(argv[1], "tmpfs")) hollows(in_tmpfs());
