@@ -6,4 +6,4 @@ go-containerregistry falls back to HTTP for private and local addresses, and has
 
 `TestAPasswordGoesOutWithoutTLSOnlyIfTheReferenceSaysSo` fails without the fix.
 
-Cost: `localhost:5000/app` without TLS now needs the `http://` that the manual has always asked for.
+Cost: such a registry now needs the `http://` that the manual has always asked for. My first fix also refused `localhost:5000/app` without any password, which a model as tester found needless.

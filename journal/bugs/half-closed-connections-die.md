@@ -13,5 +13,7 @@ Actors' connections pass the host's NAT, which forgets a flow 60 s after its fir
 
 `TestAHalfClosedConnectionIsKeptLikeAnOpenOne` reads the flow's time from the kernel, for a direct, a passed and a relayed connection, after a worker's restart. Without the fix it finds 60 s.
 
-Cost: workers need `CONFIG_NF_CONNTRACK_TIMEOUT`. A direct connection whose far end never closes counts among its actor's 16,384 flows for five days.
+**Broken by a model as tester:** a closed socket whose far end never closes left its flow for those five days, and 16,384 of them shut the actor out. I had taken that for a bearable cost. Once an actor has 4,096 silent flows, the worker now deletes those that have no socket. The test is `TestOnlyFlowsWithoutASocketAreSwept`.
+
+Cost: workers need `CONFIG_NF_CONNTRACK_TIMEOUT`. One with over 4,096 flows lists them every 15 s.
 A firewall's `flush ruleset` still gives the flows that exist at that moment the host's timeouts.

@@ -16,3 +16,9 @@ My first plan failed every undelivered upload behind a status below 300. That wo
 Tests: `TestAnActorThatAnswersFirstGetsTheWholeUploadInEachPairOfProtocols`, `TestNoPartOfABodyIsTakenForARequest`, `TestAnUploadFailsIfItsActorOfHTTP2IsLostAfterTheReply` and `TestAClientWhoseUploadTheGatewayRefusesLosesItsConnection`. Each fails without the fix.
 
 Cost: one more copy of each upload towards HTTP/2, and a new connection after a refusal of an upload. Neither was timed.
+
+## Attempt to break it, by a model that had not written it
+
+A slow Node actor still lost the last 64 kB. Its connection counted as idle once the last frame was written, and Node drops unread data at a connection's end. After an upload the gateway now sends GOAWAY, and leaves the end to the actor. The test is `TestAnActorOfHTTP2IsLeftToEndAConnectionThatHasCarriedAnUpload`.
+
+**The fix made one case worse, and that is open.** In a two-way stream that is not gRPC, a client may wait for the reply's end before it ends its own side. It now waits 31 s and is reset, as it already was with an actor of HTTP/1. Go's server cannot end a reply and read on. Ending the reply early would drop a pausing client's upload in silence, which was the worse bug. A cure needs an HTTP/2 server that can half-close a stream.

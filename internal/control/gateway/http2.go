@@ -10,7 +10,10 @@ import (
 	"net/textproto"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
@@ -36,7 +39,14 @@ type trunk struct {
 // A trunkSlot has a trunk's present connection, or nil. Those who want one meanwhile wait for it to be made.
 type trunkSlot struct {
 	mu   sync.Mutex
-	conn *http.ClientConn
+	conn *trunkConn
+}
+
+// A trunkConn is a trunk's connection.
+type trunkConn struct {
+	*http.ClientConn
+	// unread says that the actor may have yet to read the end of an upload whose stream is over.
+	unread atomic.Bool
 }
 
 // prefersHTTP2 reports whether the actor is first offered that. A server of HTTP/1 would log the offer as a bad request,
@@ -98,7 +108,7 @@ func (x *exchange) sendHTTP2(r *http.Request) (final bool, err error) {
 
 // A stream carries one request on a trunk. It outlasts the reply for as long as the upload goes on.
 type stream struct {
-	conn   *http.ClientConn
+	conn   *trunkConn
 	cancel func()
 	reply  io.Closer
 }
@@ -115,7 +125,7 @@ func endsCall(res *http.Response) bool {
 }
 
 // reserve returns a connection that has room for one more request.
-func (p *place) reserve(ctx context.Context, t trunk) (*http.ClientConn, error) {
+func (p *place) reserve(ctx context.Context, t trunk) (*trunkConn, error) {
 	found, known := p.trunks.LoadOrStore(t, &trunkSlot{})
 	slot := found.(*trunkSlot)
 	slot.mu.Lock()
@@ -139,7 +149,7 @@ func (p *place) reserve(ctx context.Context, t trunk) (*http.ClientConn, error) 
 }
 
 // dialHTTP2 returns a connection with a reservation, once the server has answered its preface. Closed ends with its tunnel.
-func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *http.ClientConn, closed context.Context, err error) {
+func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *trunkConn, closed context.Context, err error) {
 	pipe, err := p.open(ctx, t.port)
 	if err != nil {
 		return nil, nil, err
@@ -153,13 +163,14 @@ func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *http.ClientConn, clo
 		<-l.spoke
 		close(heard)
 	}()
+	conn := new(trunkConn)
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout, MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
 		HTTP2:       &http.HTTP2Config{MaxReceiveBufferPerStream: t.window},
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return heardLine{l, heard}, nil },
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return heardLine{l, heard, &conn.unread}, nil },
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	conn, err := transport.NewClientConn(p.gateway.ctx, "http", "actor:"+t.port)
+	conn.ClientConn, err = transport.NewClientConn(p.gateway.ctx, "http", "actor:"+t.port)
 	if err == nil {
 		err = conn.Reserve()
 	}
@@ -188,19 +199,28 @@ func (l *line) hasFrame() bool {
 // A heardLine can be read once heard is closed.
 type heardLine struct {
 	*line
-	heard chan struct{}
+	heard  chan struct{}
+	unread *atomic.Bool // As in trunkConn.
 }
 
 func (l heardLine) Read(p []byte) (int, error) {
 	<-l.heard
 	l.limit.N = int64(max(len(p), l.in.Size()))
-	return l.in.Read(p)
+	n, err := l.in.Read(p)
+	if err != nil {
+		l.unread.Store(false)
+	}
+	return n, err
 }
 
 // Close ends only the gateway's side at first. A server sends window updates while it reads the end of an upload,
-// and those would reset a closed line.
+// and those would reset a closed line. Some drop what is unread even at that end, so they are then only asked to close.
+// The transport calls Close again once they have.
 func (l heardLine) Close() error {
 	timer := time.AfterFunc(maxStall, func() { l.line.Close() })
 	context.AfterFunc(l.Context(), func() { timer.Stop() })
+	if l.unread.Swap(false) {
+		return http2.NewFramer(l.Pipe, nil).WriteGoAway(0, http2.ErrCodeNo, nil)
+	}
 	return l.CloseWrite()
 }

@@ -149,6 +149,9 @@ func (x *exchange) finish() {
 // release ends the use of the stream or the line. An actor that lacks some of the request sees a reset.
 func (x *exchange) release(delivered bool) {
 	if x.stream != nil {
+		if delivered && x.r.ContentLength != 0 {
+			x.stream.conn.unread.Store(true)
+		}
 		x.stream.close()
 		return
 	}

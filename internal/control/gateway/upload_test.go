@@ -147,6 +147,21 @@ func TestAnUploadFailsIfItsActorOfHTTP2IsLostAfterTheReply(t *testing.T) {
 	}
 }
 
+// Node drops what its streams hold when their connection ends.
+func TestAnActorOfHTTP2IsLeftToEndAConnectionThatHasCarriedAnUpload(t *testing.T) {
+	asked := make(chan bool, 2)
+	app := answerFirstInHTTP2(func(_ *http2.Framer, frame http2.Frame) bool {
+		if frame.Header().Type == http2.FrameGoAway {
+			asked <- true
+		}
+		return len(asked) == 0
+	}, ":status", "202", "content-length", "2")
+	body, _ := uploaders["HTTP/1.1"](t, frontOf(t, 2, func(conn net.Conn) { app(conn); asked <- false }), 1)
+	if fmt.Fprint(body, "x"); !<-asked {
+		t.Error("the gateway has ended it")
+	}
+}
+
 func TestAStatusOfGRPCEndsACallWhoseClientCouldSendOn(t *testing.T) {
 	res, _ := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(ignore, ":status", "200", "grpc-status", "0"))) //nolint:bodyclose // The test's end does.
 	if reply, err := io.ReadAll(res.Body); string(reply) != "ok" || err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path"
 	"strings"
@@ -33,11 +34,12 @@ func Pull(ctx context.Context, reference, username, password string, transport h
 }
 
 // A secureRegistry refuses plain HTTP, to which the library falls back, with the credentials, at private and local addresses.
-// It follows a redirection there that carries none.
+// A request that carries none may follow a redirection there, or go to this machine.
 type secureRegistry struct{ next http.RoundTripper }
 
 func (s secureRegistry) RoundTrip(req *http.Request) (*http.Response, error) {
-	harmless := req.Response != nil && req.Method == http.MethodGet && req.Header.Get("Authorization") == ""
+	local := req.URL.Hostname() == "localhost" || net.ParseIP(req.URL.Hostname()).IsLoopback()
+	harmless := (req.Response != nil || local) && req.Method == http.MethodGet && req.Header.Get("Authorization") == ""
 	if req.URL.Scheme != "https" && !harmless {
 		return nil, errors.New("plain HTTP needs a reference that begins with http://")
 	}

@@ -9,8 +9,9 @@ import (
 
 func TestAPasswordGoesOutWithoutTLSOnlyIfTheReferenceSaysSo(t *testing.T) {
 	for _, scheme := range []string{"", "http://"} {
-		var told atomic.Bool
+		var asked, told atomic.Bool
 		registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			asked.Store(true)
 			if _, _, ok := r.BasicAuth(); ok {
 				told.Store(true)
 			}
@@ -18,8 +19,8 @@ func TestAPasswordGoesOutWithoutTLSOnlyIfTheReferenceSaysSo(t *testing.T) {
 			w.WriteHeader(http.StatusUnauthorized)
 		}))
 		_, err := Pull(t.Context(), scheme+registry.Listener.Addr().String()+"/app", "ci", "secret", registry.Client().Transport)
-		if registry.Close(); told.Load() != (scheme != "") {
-			t.Errorf("with the scheme %q the registry has the password: %v (%v)", scheme, told.Load(), err)
+		if registry.Close(); !asked.Load() || told.Load() != (scheme != "") {
+			t.Errorf("with the scheme %q the registry was asked: %v, and has the password: %v (%v)", scheme, asked.Load(), told.Load(), err)
 		}
 	}
 }

@@ -12,17 +12,22 @@ const (
 	// hostFlows is how many the host's table must have left for all else.
 	hostFlows   = 4 * MaxFlows
 	flowSetting = "/proc/sys/net/netfilter/nf_conntrack_max"
+	flowCount   = "/proc/sys/net/netfilter/nf_conntrack_count"
 )
+
+func readNumber(path string) (n int, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &n)
+	}
+	return n, err
+}
 
 // makeRoomForFlows raises the setting, if need be, so that no actor's flows are refused for those of the others.
 // The kernel takes memory only for the flows that exist.
 func makeRoomForFlows(setting string, links int) error {
-	text, err := os.ReadFile(setting)
+	most, err := readNumber(setting)
 	if err != nil {
-		return err
-	}
-	var most int
-	if _, err := fmt.Sscan(string(text), &most); err != nil {
 		return err
 	}
 	if want := hostFlows + links*MaxFlows; most != 0 && most < want { // Zero is no limit.

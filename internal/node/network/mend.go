@@ -19,7 +19,11 @@ func (n *Node) keepRules() (stop func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for timers.Sleep(ctx, 250*time.Millisecond) == nil {
+		for swept := time.Now(); timers.Sleep(ctx, 250*time.Millisecond) == nil; {
+			if time.Since(swept) > sweepEvery {
+				swept = time.Now()
+				go n.sweepFlows(MaxFlows/4, sweepEvery)
+			}
 			if err := n.mendRules(); err != nil {
 				slog.Error("cannot put back the nftables rules", "error", err)
 			}

@@ -2,6 +2,7 @@ package network_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/node/network"
 	nt "github.com/stet-run/stet/internal/node/network/networktest"
@@ -26,10 +28,15 @@ func halfClose(t *testing.T, ns *os.File, to netip.AddrPort, accepted <-chan net
 }
 
 // lifetime sends a byte through a connection, and returns for how many seconds the host then keeps its flow.
-func lifetime(t *testing.T, w *nt.World, near, far net.Conn) (seconds uint32) {
+func lifetime(t *testing.T, w *nt.World, near, far net.Conn) uint32 {
 	_, errWrite := far.Write([]byte{0})
 	_, errRead := near.Read([]byte{0})
-	must(t, errors.Join(errWrite, errRead, network.Enter(w.Host, func() error {
+	must(t, errors.Join(errWrite, errRead))
+	return timeLeft(t, w, near)
+}
+
+func timeLeft(t *testing.T, w *nt.World, near net.Conn) (seconds uint32) {
+	must(t, network.Enter(w.Host, func() error {
 		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, netlink.FAMILY_V4)
 		for _, f := range flows {
 			if from := near.LocalAddr().(*net.TCPAddr); int(f.Forward.SrcPort) == from.Port && f.Forward.SrcIP.Equal(from.IP) == from.IP.Equal(nt.Host.AsSlice()) {
@@ -37,22 +44,26 @@ func lifetime(t *testing.T, w *nt.World, near, far net.Conn) (seconds uint32) {
 			}
 		}
 		return err
-	})))
+	}))
 	return seconds
+}
+
+func acceptAll(t *testing.T, w *nt.World, service netip.AddrPort) chan net.Conn {
+	l, accepted := nt.Listen(t, w.Outside, service.String()), make(chan net.Conn, 1)
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			accepted <- conn
+		}
+	}()
+	return accepted
 }
 
 func TestAHalfClosedConnectionIsKeptLikeAnOpenOne(t *testing.T) {
 	const day = 24 * 60 * 60
 	for _, way := range []string{"direct", "passed", "relayed"} {
 		t.Run(way, func(t *testing.T) {
-			w, service, accepted := nt.NewWorld(t), netip.AddrPortFrom(nt.Public, 80), make(chan net.Conn, 1)
-			l := nt.Listen(t, w.Outside, service.String())
-			go func() {
-				for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-					accepted <- conn
-				}
-			}()
-			config := w.Config()
+			w, service := nt.NewWorld(t), netip.AddrPortFrom(nt.Public, 80)
+			config, accepted := w.Config(), acceptAll(t, w, service)
 			config.Intercept = way != "direct"
 			node, err := network.Open(config)
 			must(t, err)
@@ -78,4 +89,29 @@ func TestAHalfClosedConnectionIsKeptLikeAnOpenOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyFlowsWithoutASocketAreSwept(t *testing.T) {
+	w, ns, service := nt.NewWorld(t), nt.Namespace(t), netip.AddrPortFrom(nt.Public, 80)
+	node, accepted := w.Node(t), acceptAll(t, w, service)
+	link, err := node.Connect("a", ns)
+	must(t, err)
+	guard, err := link.Guard(t.TempDir()+"/lookups", func() (*os.File, error) { return os.Open(fmt.Sprint("/proc/self/fd/", ns.Fd())) }, false)
+	must(t, err)
+	must(t, errors.Join(guard.Apply(nil), link.Open()))
+	kept, keptFar := halfClose(t, ns, service, accepted)
+	gone, goneFar := halfClose(t, ns, service, accepted)
+	lifetime(t, w, gone, goneFar) // Its end has then been acknowledged.
+	socket, err := gone.(*net.TCPConn).File()
+	must(t, err)
+	must(t, errors.Join(unix.SetsockoptInt(int(socket.Fd()), unix.SOL_TCP, unix.TCP_REPAIR, 1), socket.Close(), gone.Close())) // It sends nothing.
+
+	node.SweepFlows()
+	if seconds := timeLeft(t, w, gone); seconds != 0 {
+		t.Errorf("the flow of a socket that is gone has %d s left", seconds)
+	}
+	if timeLeft(t, w, kept) == 0 {
+		t.Fatal("the flow of an open socket was swept")
+	}
+	lifetime(t, w, kept, keptFar)
 }

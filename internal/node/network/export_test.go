@@ -1,0 +1,4 @@
+package network
+
+// SweepFlows deletes every flow of an actor's that has no socket.
+func (n *Node) SweepFlows() { n.sweepFlows(1, 0) }
