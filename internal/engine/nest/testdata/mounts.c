@@ -305,7 +305,8 @@ static void crowded(void) {
 		CHECK(read(ready[0], &failure, 1) == 1 && made < 200);
 	}
 	CHECK(failure == ENOSPC);
-	for (int i = 0; i < 140; i++) CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL));
+	CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL)); // Each new file system waits for a lock of the whole machine, and a bind does not.
+	for (int i = 0; i < 140; i++) CHECK(!mount("/mnt", "/mnt", NULL, MS_BIND, NULL));
 	checkpoint();
 	FAILS(unshare(CLONE_NEWNS), ENOSPC);
 }
