@@ -29,22 +29,44 @@ type Clocks struct {
 }
 
 // A clockReading is what a node's clock showed, and when that was heard by the leader's monotonic clock.
-type clockReading struct{ showed, heard time.Time }
+type clockReading struct {
+	showed, heard time.Time
+	// behind, if set, is the first of the node's latest readings, which agree with each other and are far behind this one.
+	behind *clockReading
+}
+
+// lag returns how far a later reading is behind this one's clock.
+func (r clockReading) lag(later clockReading) time.Duration {
+	return later.heard.Sub(r.heard) - later.showed.Sub(r.showed)
+}
 
 func (r clockReading) skew() time.Duration { return time.Until(r.showed) + time.Since(r.heard) }
 
 // Hear takes a node's clock in milliseconds since 1970, or 0 if it has not told.
 func (c *Clocks) Hear(node string, ms int64) {
-	if ms == 0 {
-		return
+	if ms != 0 {
+		c.hear(node, clockReading{showed: time.UnixMilli(ms), heard: time.Now()})
 	}
+}
+
+// hear believes that a clock has gone back only once it has been seen to run from there. A request that TCP delivers
+// after a partition looks the same, but those of a node arrive all at once.
+func (c *Clocks) hear(node string, r clockReading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readings == nil {
 		c.readings = map[string]clockReading{}
 	}
-	c.newest = time.Now()
-	c.readings[node] = clockReading{time.UnixMilli(ms), c.newest}
+	last, known := c.readings[node]
+	switch {
+	case !known || last.lag(r) <= clocksAgree:
+		last = r
+	case last.behind == nil || last.behind.lag(r).Abs() > clocksAgree/2:
+		last.behind = new(r)
+	case r.heard.Sub(last.behind.heard) > clocksAgree:
+		last = r
+	}
+	c.readings[node], c.newest = last, r.heard
 }
 
 // Ahead returns how far a node's clock is ahead of the leader's, at least, if it has been heard.

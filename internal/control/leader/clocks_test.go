@@ -59,3 +59,21 @@ func TestThePresentIsThatOfMostClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestLateRenewalsSetNoClockBack(t *testing.T) {
+	var all Clocks
+	start := time.Now()
+	hear := func(sent, heard time.Duration) time.Duration {
+		all.hear("w", clockReading{showed: start.Add(sent * time.Second), heard: start.Add(heard * time.Second)})
+		return all.readings["w"].showed.Sub(all.readings["w"].heard)
+	}
+	for _, r := range [][2]time.Duration{{0, 0}, {1, 13}, {2, 13}, {14, 14}, {3, 16}, {4, 30}} {
+		if ahead := hear(r[0], r[1]); ahead != 0 {
+			t.Errorf("after the renewal of second %d the clock is %v ahead", r[0], ahead)
+		}
+	}
+	hear(11, 31)
+	if ahead := hear(14, 34); ahead != -20*time.Second {
+		t.Errorf("a clock that was set back by 20 s is %v ahead", ahead)
+	}
+}

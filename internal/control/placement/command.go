@@ -25,7 +25,7 @@ const (
 	Stop Kind = "stop"
 	// ForceStop is Stop, and ends the instance even if it cannot be saved.
 	ForceStop Kind = "force-stop"
-	// Kill ends whatever the worker has of the actor.
+	// Kill ends whatever the worker has of the actor. With an Epoch, it spares a later instance that has run.
 	Kill Kind = "kill"
 	// Evict ends the instance of Epoch unsaved, if it is still starved, or gives up that epoch if it has yet to run.
 	Evict Kind = "evict"
@@ -295,7 +295,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		if c.Kind == Kill && c.worker.owner == a.lastOwner {
 			a.lastOwner = lease.Owner{}
 		}
-		if a.at == c.worker && a.epoch == c.Epoch {
+		if a.at == c.worker && (a.epoch == c.Epoch || c.Kind == Kill && c.Epoch == 0) {
 			s.locate(a, nil)
 		}
 	case Finish:

@@ -327,7 +327,7 @@ func (s *Scheduler) remove(a *actor) {
 		s.seal(t)
 		s.stall(a, t.node.Name+" has not ended it")
 	case t != nil && s.answers(t) && (a.failures < 3 || restarting):
-		s.send(a, Command{Kind: Kill, Epoch: a.epoch, worker: t})
+		s.send(a, Command{Kind: Kill, worker: t})
 	case t != nil && restarting: // If its lease were closed now, its other actors would fail over.
 		s.stall(a, t.node.Name+" has it and does not answer")
 	case t != nil:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -140,8 +142,19 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 				return nil, err
 			}
 		}
+		req := connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label})
+		if label != "" {
+			h, err := svc.term.Heads.Get(ctx, id)
+			if err == nil {
+				err = svc.term.Sync(ctx) // No later leader had answered when the head was read.
+			}
+			if err != nil {
+				return nil, err
+			}
+			req.Header().Set(wire.GenerationHeader, strconv.FormatUint(h.Generation, 10))
+		}
 		call, end := svc.whileStoreReached(ctx, v)
-		res, err := svc.clients.Worker(v.Address).Checkpoint(call, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
+		res, err := svc.clients.Worker(v.Address).Checkpoint(call, req)
 		if cause := end(); err != nil && cause != nil {
 			return nil, cause
 		}

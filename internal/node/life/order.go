@@ -29,7 +29,7 @@ const (
 	ForceStop OrderKind = "force-stop"
 	// Evict ends the instance of Epoch unsaved, or sees to it that none ever runs. It needs no store for that.
 	Evict OrderKind = "evict"
-	// Kill ends whatever the worker has of the actor, ahead of other orders.
+	// Kill ends whatever the worker has of the actor, ahead of other orders. With an Epoch, it spares a later instance that has run.
 	Kill OrderKind = "kill"
 )
 
@@ -94,13 +94,17 @@ func (e AwayError) Error() string { return e.Err.Error() }
 func (n *Node) Submit(now time.Duration, o *Order) {
 	n.now = now
 	l := n.life(o.ID)
+	ran := l.state.thawed() || l.step != nil && l.step.Kind == Thaw
 	switch o.Kind {
 	case Drop:
 		l.drop(o)
 	case Kill:
-		l.kill(o)
+		if o.Epoch == 0 || l.plan.Epoch <= o.Epoch || !ran {
+			l.kill(o)
+		} else {
+			n.reply(Reply{Order: o, Err: ErrStale})
+		}
 	case Evict:
-		ran := l.state.thawed() || l.step != nil && l.step.Kind == Thaw
 		if l.plan.Epoch == o.Epoch && (!o.IfUnrun || !ran) || !l.state.thawed() && l.plan.Epoch < o.Epoch {
 			l.kill(o)
 		} else {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"connectrpc.com/connect"
 
@@ -20,11 +21,29 @@ func (w actorService) Checkpoint(ctx context.Context, req *connect.Request[v1.Ch
 	if !r.live() {
 		return nil, errGone
 	}
+	if known, err := strconv.ParseUint(req.Header().Get(wire.GenerationHeader), 10, 64); err == nil {
+		if err := w.checkNotLabelledSince(ctx, req.Msg, known); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+	}
 	generation, err := r.Checkpoint(ctx, req.Msg.Label)
 	if err != nil {
 		return nil, r.explain(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation, Epoch: r.epoch}), nil
+}
+
+// checkNotLabelledSince fails if the label is on a generation after known. A leader that still waits then asks again.
+func (w actorService) checkNotLabelledSince(ctx context.Context, req *v1.CheckpointRequest, known uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	h, err := w.repo.Heads.Get(ctx, req.Name)
+	for _, k := range h.Kept {
+		if k.Name == req.Label && k.Generation > known {
+			return fmt.Errorf("generation %d has taken the label meanwhile", k.Generation)
+		}
+	}
+	return err
 }
 
 // Resize implements the API.
