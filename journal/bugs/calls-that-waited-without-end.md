@@ -10,4 +10,4 @@
 
 **Cost.** A store that is slower than that fails durable calls, which have taken effect. A package's kill after a timeout stays durable, so that no failover revives the command, and can take as long.
 
-**Test.** `TestADurableCallEndsWhileTheStoreIsDown`. The listing has none: it was checked with the tester's script.
+**Test.** `TestADurableCallEndsWhileTheStoreIsDown` and `TestAListingDoesNotWaitOutASuspension`.

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
@@ -49,12 +48,40 @@ func TestADurableCallEndsWhileTheStoreIsDown(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	// After this, a generation is small enough to go with its commit, which is never given up.
+	must(t, c.Client().Files("a").MakeDir(t.Context(), "first"))
 	c.Run("fault", "kill", "store-2")
 	c.Run("fault", "kill", "store-3")
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
-	_, err := c.Client().StartCommand(ctx, &v1.StartCommandRequest{Name: "a", Args: []string{"true"}, Durable: true})
+	err := c.Client().Files("a").MakeDir(ctx, "second")
 	if connect.CodeOf(err) != connect.CodeAborted {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAListingDoesNotWaitOutASuspension(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-c", "mkdir d; cd d; seq 30000 | xargs touch")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	files, ended := c.Client().Files("a"), make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil {
+			_, err = files.List(ctx, "d")
+		}
+		ended <- err
+	}()
+	// This ends once it has stopped a listing in the middle of its output.
+	c.Run("exec", "a", "--", "sh", "-c", `cd /proc; while :; do for p in $(grep -lsx stet-files [0-9]*/comm | cut -d/ -f1); do
+		sleep 0.01; kill -STOP $p && sleep 0.2 && grep -q stopped $p/status && exit; kill -CONT $p
+	done; done 2>/dev/null`)
+	c.Run("suspend", "a")
+	defer time.AfterFunc(localtest.Patience, cancel).Stop()
+	if err := <-ended; connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("the listing ended with %v", err)
 	}
 }
