@@ -66,7 +66,7 @@ func TestOnlyASuspensionSaysThatAnActorShouldRest(t *testing.T) {
 		}
 	}
 	expect(true)(w.Commit(bg, u, CommitOptions{Handover: &heads.Owner{}}))
-	h := expect(false)(repo.Heads.Suspend(bg, "a", spec.Paused))
+	h := expect(false)(repo.Heads.Suspend(bg, "a", spec.Paused, nil))
 	expect(true)(repo.Heads.Rollback(bg, h, 1))
 	expect(true)(repo.Heads.Fork(bg, "a", 0, "b", spec.Actor{}))
 }
@@ -86,7 +86,7 @@ func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
 	aside()
 	seen, err = repo.Heads.Rollback(bg, seen, 1)
 	must(t, err)
-	suspended, err := repo.Heads.Suspend(bg, "a", spec.Paused)
+	suspended, err := repo.Heads.Suspend(bg, "a", spec.Paused, nil)
 	must(t, err)
 	aside()
 	if _, err := repo.Heads.Claim(bg, seen, target, false); !errors.Is(err, heads.ErrFenced) {

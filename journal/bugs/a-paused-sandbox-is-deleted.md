@@ -17,6 +17,7 @@ A lifetime without an end is stopped, and an update keeps it so. The reaper star
 **Not chosen.** A flag in the spec, "expires only while it runs". An older leader would ignore it, so it needed a new stamp and could not be used during an upgrade. And each way out of a suspension would have had to renew the lifetime, or lose the actor at once.
 
 **What failed.** At first a resumed actor showed no end until the reaper had come by, and E2B's `endAt` lay in the past. It now shows the earliest end.
+A model that tried to break the fix found that a plain suspension before the reaper's next look left the lifetime stopped. That swap now starts it (`TestASuspensionJustAfterAResumptionStartsTheLifetime`).
 
 **Cost.** One more swap after a resumption. No use wakes a paused sandbox that has a timeout. Under a leader that is not upgraded, `pause` still takes two writes, and ends the lifetime.
 

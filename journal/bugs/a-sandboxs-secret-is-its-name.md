@@ -13,4 +13,6 @@ A snapshot's label has only the public part, and a template's copy does not inhe
 
 **Cost.** Older gateways and controllers cannot read the new IDs, so those are made from version 6 on. Older sandboxes keep their IDs, since their owners know no other, and so stay exposed until they are forked or removed.
 
+**Left.** Commands get the whole ID in `E2B_SANDBOX_ID`, from which E2B's programs make their own URLs. A tester read it from `/proc` in a copy of a shared snapshot in which a command still ran.
+
 **Test.** `TestProtocol/together/secret`.

@@ -93,3 +93,17 @@ func TestNoUseEndsAnExpiryOrAPause(t *testing.T) {
 	// A leader of version 4 would remove it, and refuses this stamp.
 	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, c.inspect("expired").Id))(t).Version, 5)
 }
+
+func TestASuspensionJustAfterAResumptionStartsTheLifetime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	must(c.Update(c.ctx, lifetime("a", time.Hour)))(t)
+	for range 5 { // The reaper may come between the last two calls, but hardly each time.
+		must(c.Pause(c.ctx, "a"))(t)
+		must(c.Resume(c.ctx, "a"))(t)
+		if must(c.Suspend(c.ctx, "a"))(t).Expires == nil {
+			t.Fatal("it never expires")
+		}
+	}
+}

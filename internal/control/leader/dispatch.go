@@ -151,7 +151,9 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 	case placement.Release:
 		_, err = d.t.config.Repo.Heads.Claim(brief, heads.Head{ID: c.ID, Token: c.HeadToken}, heads.Owner{}, c.Unrun)
 	case placement.Suspend:
-		_, err = d.t.config.Repo.Heads.Suspend(brief, c.ID, c.Rest)
+		var h heads.Head
+		h, err = d.t.config.Repo.Heads.Suspend(brief, c.ID, c.Rest, d.t.Expiry)
+		r.Expires = h.Spec.Expires
 	case placement.Rollback:
 		if seen := (heads.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}); c.Restart != nil {
 			_, err = d.t.config.Repo.Heads.Restart(brief, seen, *c.Restart)

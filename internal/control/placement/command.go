@@ -124,6 +124,8 @@ type Result struct {
 	Error string
 	// TargetFailed says that a Stop has failed at To, and TargetAway that this is because To was not there.
 	TargetFailed, TargetAway bool
+	// Expires is the end of the lifetime in the head that a Suspend has written.
+	Expires time.Time
 	// Head answers a Read, a Depose or a Bury, and Report any command for a worker.
 	Head   *Head
 	Report *Report
@@ -313,6 +315,9 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		}
 		a.avoid(c.worker.node)
 	case Suspend:
+		if a.Spec.LifetimeStopped() {
+			a.Spec.Expires = r.Expires
+		}
 		if a.Spec = a.Spec.AtRest(c.Rest); a.Phase == Suspending && a.at == nil && c.Rest == a.Rest() {
 			a.request.finish("")
 			s.rest(a, Suspended)

@@ -115,14 +115,19 @@ func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner
 }
 
 // Suspend marks an actor that has no owner as one that should not run, and stores why in the same swap.
+// If a pause has ended and its lifetime is still stopped, that starts now, and expiry says when it ends.
 // It returns [ErrFenced] if the actor has an owner or has ended.
-func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest) (Head, error) {
+func (t *Table) Suspend(ctx context.Context, id string, why spec.Rest, expiry func(time.Duration) time.Time) (Head, error) {
 	return t.Update(ctx, id, func(h *Head, _ bool) error {
 		if h.Owned() || h.State == Exited || h.State == Removed {
 			return ErrFenced
 		}
 		if h.State == Suspended && why != spec.Asleep && !h.Spec.WakeAt.IsZero() {
 			h.SleptUntil = wallclock.Now()
+		}
+		// For an actor that cannot sleep, Asleep only says that an older release has dropped the reason.
+		if known := why != spec.Asleep || h.Spec.IdleAfter > 0; known && h.Rest != spec.Kept && h.Spec.LifetimeStopped() {
+			h.Spec.Expires = expiry(h.Spec.Lifetime)
 		}
 		h.State, h.Due, h.Rest, h.Spec = Suspended, false, why, h.Spec.AtRest(why)
 		if h.Trial != nil { // Only a resumption tries its program now, and the way back must not undo that.

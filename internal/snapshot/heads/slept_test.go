@@ -16,7 +16,7 @@ func TestASuspensionKeepsTheTimeSleptBeforeIt(t *testing.T) {
 	h, err := table.Create(t.Context(), id, spec.Actor{Name: "a", WakeAt: time.Now().Add(time.Hour)}, heads.Owner{})
 	for _, why := range []spec.Rest{spec.Asleep, spec.Paused} {
 		if err == nil {
-			h, err = table.Suspend(t.Context(), id, why)
+			h, err = table.Suspend(t.Context(), id, why, nil)
 		}
 	}
 	if err != nil {
