@@ -14,6 +14,8 @@ Taking the commit at once would have cost one for every request on a new connect
 
 Tests: `TestDurableConnectionsOutlastPartitions` and `TestTheEndOfADurableConnectionIsCommitted`. Both fail without the fix.
 
+**Broken by a model as tester:** after a gateway's process had crashed, the dead connection blocked a server that takes one at a time. A gateway whose host has closed the transport is in reach, so that one gets 4 s again. The test is `TestADurableActorSoonLearnsOfItsGatewaysCrash`.
+
 Cost: a durable actor learns of the death of an anchor's host after 2 minutes, and not 6 s.
 
-Still open: waits of 2 minutes end such connections too, as do a takeover that nobody asked for and an unread error queue.
+Still open: waits of 2 minutes end such connections too, as does a takeover that nobody asked for.

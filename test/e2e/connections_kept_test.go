@@ -29,6 +29,24 @@ func TestDurableConnectionsOutlastPartitions(t *testing.T) {
 	}
 }
 
+func TestADurableActorSoonLearnsOfItsGatewaysCrash(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	runEchoer(t, c, 0, "--durable-connections")
+	awaitEcho(t, mustDialPort(t, c))
+	c.Run("fault", "restart", "gateway-1")
+	began := time.Now()
+	if awaitOutput(c, "inbound ConnectionResetError"); time.Since(began) > 100*time.Second {
+		t.Error("it has waited its 2 minutes, as for a gateway that is cut off")
+	}
+}
+
+func mustDialPort(t *testing.T, c *localtest.Cluster) (conn net.Conn) {
+	c.Eventually(func() (err error) { conn, err = dialPort(c.Inspect("a").URLs[7000]); return err })
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 // runCaller starts a program that has the socket s, and returns the far end of its connection.
 func runCaller(t *testing.T, c *localtest.Cluster, program string, flags ...string) net.Conn {
 	l := networktest.Listen(t, c.World.Outside, ":8000")

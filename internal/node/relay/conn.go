@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"strings"
@@ -110,7 +111,7 @@ type conn struct {
 	// free, if not nil, gives back its place on the worker.
 	free func()
 
-	// durable says that a reset could repeat an effect, so that it always has longPatience.
+	// durable says that a reset could repeat an effect, so that it has longPatience for a silent peer.
 	durable bool
 	// waiting says that it has no session.
 	waiting atomic.Bool
@@ -243,7 +244,7 @@ func (c *conn) isStopped() bool {
 }
 
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
-	if c.durable {
+	if c.durable && (c.Role != inbound || !hungUp(last)) { // A gateway that has hung up is in reach, and calls again soon or never.
 		wait = longPatience
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
@@ -259,6 +260,11 @@ func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, l
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+}
+
+// hungUp reports whether a session's error says that the peer's host has closed or reset its transport.
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 }
 
 // run has one session, until that fails or the peer calls anew.
