@@ -15,6 +15,9 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/record"
 )
 
 // flip turns a bit wherever a file under a node's directory holds the 32 bytes at the start of mark.
@@ -179,4 +182,41 @@ func TestAScrubFindsALostFileOfShards(t *testing.T) {
 	if c.waitReady(); c.shardsOn(4) < 8 {
 		t.Fatalf("the node is ready with %d shards", c.shardsOn(4))
 	}
+}
+
+func TestBadBitsInOneGroupOnEveryNodeLoseNothing(t *testing.T) {
+	t.Parallel()
+	c, objects := startCluster(t, 3), map[string][]byte{}
+	var beside []string
+	for n := 0; len(beside) < 9; n++ {
+		key := fmt.Sprintf("key%03d", n)
+		objects[key] = content(n, 12_000)
+		if c.put(0, key, objects[key]); blob.GroupOf("stet/"+key, c.nodes[0].cfg.Groups) == 3 {
+			beside = append(beside, key)
+		}
+	}
+	c.eventually("stop with one state on all nodes", func() error { // An election as they stop adds an entry on some.
+		c.waitReady()
+		c.each(c.isolate)
+		c.each(c.shutDown)
+		c.each(c.reconnect)
+		indexes := map[uint64]bool{}
+		for _, n := range c.nodes {
+			var at groups.Position
+			db := must(openMeta(n.cfg, n.disk))
+			must(record.Load(db, catalog.SpaceOf(3).Position(), &at))
+			must(0, errors.Join(db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))
+			indexes[at.Index] = true
+		}
+		if len(indexes) == 1 {
+			return nil
+		}
+		c.each(c.start)
+		return errors.New("they differ")
+	})
+	for i := range c.nodes {
+		c.flip(i, metaDir, objects[beside[1+3*i]][6000:])
+		c.start(i)
+	}
+	c.each(func(i int) { c.expect(i, objects) })
 }

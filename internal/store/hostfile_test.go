@@ -2,16 +2,19 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -107,4 +110,22 @@ func TestAHostFileCountsAsStoredOnlyIfSomeWorkerHasStoredIt(t *testing.T) {
 	if err := packstore.New(worker).PutHostFile(ctx, hash, overtaken); err != nil {
 		t.Errorf("the second to store a host file failed: %v", err)
 	}
+}
+
+func TestAWorkerStoresALostHostFileAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx, file := startKeyedCluster(t, 3), t.Context(), content(1, 2*mib)
+	worker, hash := c.clientWith(c.key.ForWorker("owner")), fmt.Sprintf("%x", sha256.Sum256(file))
+	store := func() error {
+		packs := packstore.New(worker)
+		packs.FreshLosses(ctx)
+		return packs.PutHostFile(ctx, hash, func() (packstore.Content, error) { return hostContent{bytes.NewReader(file)}, nil })
+	}
+	c.nodes[0].s3 = c.clientWith(c.key)
+	c.eventually("store it", store)
+	c.each(func(i int) { c.damage(i, 3) })
+	c.scrub(0)
+	c.waitLost(format.HostFilePrefix(hash) + "0")
+	c.eventually("store it again", func() error { return cmp.Or(store(), packstore.New(worker).GetHostFile(ctx, hash, io.Discard)) })
+	c.waitLost()
 }

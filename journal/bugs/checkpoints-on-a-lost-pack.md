@@ -21,4 +21,7 @@ After a real recovery, `down` and a repeated labelled checkpoint also called a d
 
 **Left.** A routine commit may build on the pack for 3 s after the note, and is then replaced. If the group that holds `losses` is down, the last news stands.
 
+**Attempt to break it,** by a model as tester. A lost part of libc stopped every save: workers stored it again, and the store refused to let them change a whole host file. The first test had used a bucket without that rule.
+A file with a note no longer counts as whole (`TestAWorkerStoresALostHostFileAgain`).
+
 **Tests.** `TestALostObjectIsNotedUntilItIsWholeAgain`, `TestALostStripeIsNoted`, `TestARecoveryDropsALostObjectOfAGroupThatHasAQuorum`, `TestNothingIsAcknowledgedOnAPackThatIsLostWithoutARecovery`, `TestAHostFileThatIsNotedAsLostDoesNotCountAsStored` and `TestNoCallTakesALostGenerationForSaved`.

@@ -20,6 +20,8 @@ At first a damaged log was dropped whole, which needed a state as of its end. On
 
 **Cost.** A mending node is away for as long as the copy takes, and needs room for it. A scrub that finds damaged metadata leaves the blobs to the next.
 
-**Left.** Damage to the few blocks with a node's own records, or to Pebble's manifest or logs, still sets all aside at once. If one group is damaged on all three nodes, they wait with their files intact, even if the blocks differ.
+**Left.** Damage to the few blocks with a node's own records, or to Pebble's manifest or logs, still sets all aside at once. If one group is damaged on all three nodes and no two have stopped at the same entry, all three wait with their files intact, and serve nothing.
+
+**Attempt to break it,** by a model as tester. A state was at first fetched whole or not at all. So with three bad bits in one group, one scrub stopped every node. States as of the same entry are now joined key by key (`TestBadBitsInOneGroupOnEveryNodeLoseNothing`).
 
 **Tests.** `TestABadBitInEachNodesMetadataLosesNothing`, `TestMetadataThatNoNodeCanMendStaysInPlace` and `TestAScrubFindsAndMendsASmallObject`.

@@ -25,7 +25,14 @@ func TestAControllerFromBeforeANewIndexJoinsItEmpty(t *testing.T) {
 		api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+address)
 		c.eventually("both have the new index", func() bool { return errOf(api.List(c.ctx, connect.NewRequest(&v1.ListRequest{}))) == nil })
 	}
+	c.kill("c2") // One is enough to tell.
 	c.start("c3")
+	c.eventually("it has asked", func() bool {
+		_, err := os.Stat(filepath.Join(c.nodes["c3"].dir, "etcd", "outdated"))
+		_, gone := os.Stat(relic)
+		return err == nil || gone != nil
+	})
+	c.start("c2")
 	c.awaitReady()
 	if _, err := os.Stat(relic); err == nil {
 		t.Error("it has joined with the log of the earlier index")

@@ -48,7 +48,7 @@ func (outdatedWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
 	panic(e.Message)
 }
 
-// superseded reports whether most controllers list this one as a founder that has never started. If it has been part of a quorum,
+// superseded reports whether another controller lists this one as a founder that has never started. If it has been part of a quorum,
 // they have founded a new index since. That has the same IDs, so Raft would take this log for one of its own.
 func (db *DB) superseded(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -57,17 +57,15 @@ func (db *DB) superseded(ctx context.Context) bool {
 	for name, address := range db.config.Peers {
 		go func() { answers <- name != db.config.Name && db.awaitedBy(ctx, address) }()
 	}
-	for yes, no := 0, 0; 2*no < len(db.config.Peers); {
-		if !<-answers {
-			no++
-		} else if yes++; 2*yes > len(db.config.Peers) {
+	for range db.config.Peers {
+		if <-answers {
 			return true
 		}
 	}
 	return false
 }
 
-// awaitedBy reports whether the etcd at a peer address lists this controller as one that has never started.
+// awaitedBy reports whether the etcd at a peer address has seen most members start, and not this one.
 func (db *DB) awaitedBy(ctx context.Context, address string) bool {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/members", nil)
 	if err != nil {
@@ -79,6 +77,10 @@ func (db *DB) awaitedBy(ctx context.Context, address string) bool {
 	}
 	defer resp.Body.Close()
 	var members []membership.Member
-	return json.NewDecoder(resp.Body).Decode(&members) == nil &&
-		slices.ContainsFunc(members, func(m membership.Member) bool { return m.Name == db.config.Name && len(m.ClientURLs) == 0 })
+	if json.NewDecoder(resp.Body).Decode(&members) != nil {
+		return false
+	}
+	all := len(members)
+	awaited := slices.DeleteFunc(members, func(m membership.Member) bool { return len(m.ClientURLs) > 0 })
+	return 2*len(awaited) < all && slices.ContainsFunc(awaited, func(m membership.Member) bool { return m.Name == db.config.Name })
 }

@@ -48,7 +48,12 @@ func (db *DB) leaveMark(name string) error {
 // admit returns once this controller may start etcd. Raft allows no member to forget what it has promised, so one with
 // an empty or outdated disk waits until the others have made it a new member, or until most of them say that they are new too.
 func (db *DB) admit(ctx context.Context, config *embed.Config) error {
-	outdated := db.hasMark(outdatedMark) || db.hasMark(joinedMark) && db.superseded(ctx)
+	if db.hasMark(joinedMark) && db.superseded(ctx) {
+		if err := db.leaveMark(outdatedMark); err != nil {
+			return err
+		}
+	}
+	outdated := db.hasMark(outdatedMark)
 	if !outdated && wal.Exist(datadir.ToWALDir(config.Dir)) && (db.hasMark(admittedMark) || db.hasMark(joinedMark)) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -59,19 +60,20 @@ func (r *replica) sendSnapshot(m *raftpb.Message, v catalog.View, hold *hold) er
 // cut returns a state in pieces, and counts them as sent.
 func cut(v catalog.View, hold *hold) Pieces {
 	return func(emit func([]byte) error) error {
-		return Records(v.Reader, []byte(v.Space))(func(piece []byte) error {
+		return Records(v.Reader, []byte(v.Space), nil)(func(piece []byte) error {
 			hold.sent.Add(int64(len(piece)))
 			return emit(piece)
 		})
 	}
 }
 
-// Records returns those under a prefix, in pieces that end once they have reached pieceBytes.
-func Records(r pebble.Reader, prefix []byte) Pieces {
+// Records returns those that [record.ScanFrom] visits, in pieces that end once they have reached pieceBytes.
+// All those before a damaged block are emitted.
+func Records(r pebble.Reader, prefix, from []byte) Pieces {
 	return func(emit func([]byte) error) error {
 		var batch pebble.Batch
 		flush := func() error { return emit(batch.Repr()) }
-		err := record.Scan(r, prefix, func(key, value []byte) error {
+		err := record.ScanFrom(r, prefix, from, func(key, value []byte) error {
 			if batch.Len() >= pieceBytes {
 				if err := flush(); err != nil {
 					return err
@@ -80,9 +82,9 @@ func Records(r pebble.Reader, prefix []byte) Pieces {
 			}
 			return batch.Set(slices.Concat(prefix, key), value, nil)
 		})
-		if err != nil {
+		if err != nil && !pebble.IsCorruptionError(err) {
 			return err
 		}
-		return flush()
+		return cmp.Or(err, flush())
 	}
 }

@@ -38,6 +38,9 @@ type request struct {
 	Member         roster.NodeID
 	Group          int
 	Least          uint64
+	// From, unless empty, asks only for the records from that key on, and only of the state as of the entry At.
+	From []byte
+	At   groups.LogEnd
 }
 
 // ServeState answers from the database, whether or not the node takes part in its groups.
@@ -56,8 +59,10 @@ func (svc Service) ServeState(q request, emit func(piece []byte) error) error {
 		return err
 	} else if at.Index < max(q.Least, 1) {
 		return errors.New("it has too little of the group")
+	} else if len(q.From) > 0 && q.At != (groups.LogEnd{Term: at.Term, Index: at.Index}) {
+		return errors.New("it has another state of the group")
 	}
-	return groups.Records(snap, []byte(catalog.SpaceOf(q.Group)))(emit)
+	return groups.Records(snap, []byte(catalog.SpaceOf(q.Group)), q.From)(emit)
 }
 
 // A Copy is a new database that is being filled.
@@ -72,7 +77,7 @@ type Copy struct {
 func (svc Service) Salvage(db *pebble.DB) (*Copy, error) {
 	c, old := &Copy{svc, db, map[int]uint64{}}, svc.Local.DB
 	for prefix := range groups.OwnPrefixes {
-		if err := c.fill(prefix, groups.Records(old, prefix)); err != nil {
+		if err := record.Scan(old, prefix, func(key, value []byte) error { return db.Set(slices.Concat(prefix, key), value, pebble.NoSync) }); err != nil {
 			return nil, err
 		}
 	}
@@ -85,11 +90,6 @@ func (svc Service) Salvage(db *pebble.DB) (*Copy, error) {
 		}
 	}
 	return c, nil
-}
-
-func (c *Copy) request(to roster.NodeID, group int) request {
-	r := c.View.Roster()
-	return request{r.Store, r.Version, to, group, c.lacking[group]}
 }
 
 // Complete fetches the states that the copy lacks. If it fails, it can be called again.
@@ -109,48 +109,82 @@ func (c *Copy) Complete() (failure error) {
 
 // fetch copies the node's own state of a group, or else that of another which should hold it.
 func (c *Copy) fetch(group int) error {
-	own := func(emit func([]byte) error) error { return c.ServeState(c.request(c.Local.Self.ID, group), emit) }
-	if c.fill([]byte(catalog.SpaceOf(group)), own) == nil {
-		return nil
-	}
-	r := c.View.Roster()
+	me, space := c.Local.Self.ID, []byte(catalog.SpaceOf(group))
+	sources := append([]roster.NodeID{me}, slices.DeleteFunc(c.View.Roster().Holders(group), func(id roster.NodeID) bool { return id == me })...)
 	var failures []string
-	for _, id := range r.Holders(group) {
-		m, _ := r.ByID(id)
-		if id == c.Local.Self.ID {
-			continue
-		}
-		err := c.fill([]byte(catalog.SpaceOf(group)), func(emit func([]byte) error) error {
-			ctx, cancel := context.WithCancel(c.Local.Ctx)
-			defer cancel()
-			silence := time.AfterFunc(member.AskTimeout, cancel)
-			defer silence.Stop()
-			return c.Local.Client.Fetch(ctx, m.Addr, StatePath, c.request(id, group), func(piece []byte) error {
-				silence.Reset(member.AskTimeout)
-				return emit(piece)
-			})
-		})
-		if err == nil {
-			c.Local.Log.Warn("took a group's metadata from another node in place of a damaged one", "group", group, "from", m.Name)
+	for _, first := range sources {
+		_, err := c.extend(first, group)
+		if err == nil || c.patch(sources, group) {
 			return nil
 		}
+		m, _ := c.View.Roster().ByID(first)
 		failures = append(failures, fmt.Sprintf("%s: %.100s", m.Name, err))
+		if err := c.db.DeleteRange(space, record.After(space), pebble.NoSync); err != nil {
+			return err
+		}
 	}
 	return errors.New(strings.Join(failures, "; "))
 }
 
-// fill writes all the records under a prefix, or none.
-func (c *Copy) fill(prefix []byte, pieces groups.Pieces) error {
-	err := pieces(func(piece []byte) error {
+// patch has the sources take turns at a state that is partly copied, each as far as its own damage. It reports whether they reach its end.
+func (c *Copy) patch(sources []roster.NodeID, group int) bool {
+	for progress := true; progress; {
+		progress = false
+		for _, id := range sources {
+			added, err := c.extend(id, group)
+			if err == nil {
+				return true
+			}
+			progress = progress || added
+		}
+	}
+	return false
+}
+
+// extend copies from one node the records of a group's state that follow those which the copy has. It fails unless it reaches their end.
+func (c *Copy) extend(id roster.NodeID, group int) (added bool, _ error) {
+	q, err := c.request(id, group)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(c.Local.Ctx)
+	defer cancel()
+	silence := time.AfterFunc(member.AskTimeout, cancel)
+	defer silence.Stop()
+	take := func(piece []byte) error {
+		silence.Reset(member.AskTimeout)
 		batch := c.db.NewBatch()
 		defer batch.Close()
 		if err := batch.SetRepr(slices.Clone(piece)); err != nil {
 			return err
 		}
+		added = added || !batch.Empty()
 		return batch.Commit(pebble.NoSync)
-	})
-	if err != nil {
-		return errors.Join(err, c.db.DeleteRange(prefix, record.After(prefix), pebble.NoSync))
 	}
-	return nil
+	if id == c.Local.Self.ID {
+		err = c.ServeState(q, take)
+		return added, err
+	}
+	m, _ := c.View.Roster().ByID(id)
+	if err = c.Local.Client.Fetch(ctx, m.Addr, StatePath, q, take); err == nil {
+		c.Local.Log.Warn("took a group's metadata from another node in place of a damaged one", "group", group, "from", m.Name)
+	}
+	return added, err
+}
+
+// request asks for what the copy lacks of a group's state.
+func (c *Copy) request(to roster.NodeID, group int) (request, error) {
+	r, space := c.View.Roster(), catalog.SpaceOf(group)
+	q := request{Store: r.Store, Version: r.Version, Member: to, Group: group, Least: c.lacking[group]}
+	it, err := c.db.NewIter(&pebble.IterOptions{LowerBound: []byte(space), UpperBound: record.After([]byte(space))})
+	if err != nil {
+		return q, err
+	}
+	if it.Last() {
+		q.From = append(slices.Clone(it.Key()[len(space):]), 0)
+	}
+	var at groups.Position
+	_, err = record.Load(c.db, space.Position(), &at)
+	q.At = groups.LogEnd{Term: at.Term, Index: at.Index}
+	return q, errors.Join(err, it.Close())
 }

@@ -4,6 +4,7 @@ package record
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
@@ -52,7 +53,12 @@ func After(prefix []byte) []byte {
 // Scan calls visit, in order, for each record whose key starts with prefix. The slices are
 // valid only during the call, and key lacks the prefix.
 func Scan(r pebble.Reader, prefix []byte, visit func(key, value []byte) error) error {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: After(prefix)})
+	return ScanFrom(r, prefix, nil, visit)
+}
+
+// ScanFrom is [Scan], but passes over the keys before from, which lacks the prefix too.
+func ScanFrom(r pebble.Reader, prefix, from []byte, visit func(key, value []byte) error) error {
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(prefix, from), UpperBound: After(prefix)})
 	if err != nil {
 		return err
 	}

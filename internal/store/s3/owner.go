@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"path"
 	"strings"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -65,10 +66,16 @@ func (q *request) permitChange(name string, does action) error {
 	}
 }
 
-// permitUnfinished refuses a change to a host file or a build that is whole.
+// permitUnfinished refuses a change to a host file or a build that is whole. A host file of which a part is noted as lost is not.
 func (q *request) permitUnfinished(name string) error {
 	if whole, err := q.exists(format.LastOf(name)); !whole {
 		return err
+	}
+	if lossy, _ := q.exists(format.LossesKey); lossy && format.IsOfHostFile(name) {
+		notes, err := q.backend.List(q.ctx, catalog.Query{Prefix: catalog.ObjectKey(q.bucket, format.LostPrefix+path.Dir(name)+"/"), Limit: 1})
+		if err == nil && len(notes.Entries) > 0 {
+			return nil
+		}
 	}
 	return q.refuse()
 }
