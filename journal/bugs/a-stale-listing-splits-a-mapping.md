@@ -12,4 +12,4 @@ Found by a model as tester.
 
 **What is left.** A thread whose sleep has over 120 ms to go is not stopped, so the worker would have to stall for that long between the two calls.
 
-**Test.** `TestACutSplitsNoMapping`.
+**Test.** `TestACutSplitsNoMapping`. With 16 MiB of other memory it passed without the fix, as a second round joined the parts again. With 5 MiB it fails.

@@ -28,5 +28,5 @@ Refusing those in placement was only reasoned about: a worker reports no spare r
 | Refused | Fix | Test |
 |---|---|---|
 | One of those that had filled that very disk | Restores keep less back than the smallest volume does | `TestTheLargestGoesWithoutFirst` |
-| One that had set aside more than the disk with `fallocate` | The head's footprint has a new, optional `files`, without that and without copies. A head that lacks it is not refused | `TestRoomThatIsOnlySetAsideHoldsUpNoResume` |
+| One that had set aside more than the disk with `fallocate` | The head's footprint has a new, optional `files`, without that and without copies. A head that lacks it is not refused | `TestARestoreNeedsRoomOnlyForAnActorsOwnData`, of the sum alone. A test on a cluster passed without the fix, and was dropped |
 | One beside the copy of an unused image | Those count as room | `TestTheCopyOfAnUnusedImageGivesWayToARestore` |

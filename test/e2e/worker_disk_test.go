@@ -130,16 +130,3 @@ func TestAResumeWaitsForRoomOnTheWorkersDisk(t *testing.T) {
 	<-resumed
 	c.Await("first", func(a localtest.Actor) bool { return a.State == "running" })
 }
-
-func TestRoomThatIsOnlySetAsideHoldsUpNoResume(t *testing.T) {
-	t.Parallel()
-	c := localtest.New(t)
-	smallDisk(t, c)
-	c.Up("--workers", "1")
-	c.Run("run", "--name", "a", "--disk", "2GiB", "--memory", "64MiB", "--", "sleep", "600")
-	c.Run("exec", "a", "--", "sh", "-c", "head -c 20M /dev/urandom >file; for n in $(seq 10); do until fallocate -l 40M $n; do sleep 0.1; done; done")
-	for range 3 { // A later cut finds its files still being fetched.
-		c.Run("suspend", "a")
-		c.Run("resume", "a")
-	}
-}

@@ -145,10 +145,16 @@ func (h *Host) limitVolumes() (spare int64) {
 // ownFiles returns about how many bytes a restore of the flushed volume would put on its worker's disk.
 func (in *saver) ownFiles() int64 {
 	u, _ := in.volume.Usage() // It fails only as the instance ends.
+	var restored int64
 	if writer := in.writer.Load(); writer != nil && in.volume.Fetching() {
-		u.Held = max(u.Held, writer.Head().Footprint.Files)
+		restored = writer.Head().Footprint.Files
 	}
-	return max(0, min(u.Held, u.Used-in.record.ImageSize))
+	return filesOf(u, in.record.ImageSize, restored)
+}
+
+// filesOf is ownFiles for a volume on an image of that size. Restored is what it was restored with, while that is being fetched.
+func filesOf(u volume.Usage, image, restored int64) int64 {
+	return max(0, min(max(u.Held, restored), u.Used-image))
 }
 
 func (in *parts) diskRoom() int64 {
