@@ -16,6 +16,8 @@ import (
 // This file tells cuts where the connections stand, and their anchors what has been committed.
 
 const (
+	// maxNoted bounds the connections in one cut, and so its pause, unless they are durable.
+	maxNoted = maxOutbound
 	// maxOutput bounds the bytes that one cut saves of durable connections. Further ones outlive a failover only if theirs have left.
 	maxOutput = 128 << 20
 	// joinPatience and drawPatience bound a cut's wait for a handshake to be noticed, and for a closed socket's last bytes.
@@ -27,18 +29,26 @@ const (
 // Streams implements sockets.Relay.
 func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []sockets.Stream) {
 	s.awaitJoins(has)
-	var all []*conn
+	type candidate struct {
+		*conn
+		active int64
+	}
+	var all []candidate
 	for _, c := range s.list() {
 		if c.covered != nil && (has(c.atActor[0], c.atActor[1]) || s.hold == HoldAll && !c.socket.flushed.Load()) {
-			all = append(all, c)
+			all = append(all, candidate{c, c.socket.active.Load()})
 		}
 	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
 	k := &cut{set: s, moment: s.actor.Moment(), room: maxOutput, deadline: time.Now().Add(drawPatience)}
-	slices.SortFunc(all, func(a, b *conn) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
+	if s.hold != HoldAll {
+		all = all[:min(len(all), maxNoted)]
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
 	for _, c := range all {
 		streams = append(streams, sockets.Stream{
 			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound,
-			Save: func(p sockets.Position) *sockets.Relayed { return k.save(c, p) },
+			Save: func(p sockets.Position) *sockets.Relayed { return k.save(c.conn, p) },
 		})
 	}
 	return streams

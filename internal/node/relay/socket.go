@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/fence"
 )
 
 // The buffers of a socket that faces an actor, as the kernel counts them. They are fixed,
@@ -28,6 +29,8 @@ type socket struct {
 	raw       syscall.RawConn
 	delivered atomic.Uint64
 	flushed   atomic.Bool
+	// active is when bytes last passed, by fence.Now.
+	active atomic.Int64
 	// origin is what the kernel had counted as received at the stream's offset 0. It is nil if the connection was over before that was read.
 	origin *uint64
 	// facesActor says that its peer is an actor's socket.
@@ -51,6 +54,7 @@ func newSocket(fd int, kept, delivered uint64) (*socket, error) {
 		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1))
 	s := &socket{file: os.NewFile(uintptr(fd), "socket"), kept: kept}
 	s.delivered.Store(delivered)
+	s.active.Store(int64(fence.Now()))
 	if err == nil {
 		s.raw, err = s.file.SyscallConn()
 	}
@@ -225,6 +229,7 @@ func (s *socket) Discard(offset uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.kept < offset {
+		s.active.Store(int64(fence.Now()))
 		err := s.control(func(fd int) error {
 			n, _, err := unix.Recvfrom(fd, skipped[:min(offset-s.kept, uint64(len(skipped)))], unix.MSG_TRUNC)
 			if errors.Is(err, unix.EAGAIN) {
@@ -260,6 +265,7 @@ func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
 			}
 			p = p[n:]
 			s.delivered.Add(uint64(n))
+			s.active.Store(int64(fence.Now()))
 		}
 		return true
 	})
