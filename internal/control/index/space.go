@@ -80,7 +80,9 @@ func (db *DB) freeSpace(ctx context.Context) error {
 		}
 		alarmed, full, stuck = alarmed || len(m.Errors) > 0, full || m.share(m.DbSizeInUse) > refuseAt, stuck || m.share(m.DbSize) >= 1
 	}
-	db.full.Store(full)
+	if !alarmed { // Under an alarm every controller frees space, and this one may have counted history that another is compacting.
+		db.full.Store(full)
+	}
 	switch {
 	case alarmed && stuck:
 		return errors.New("its live data fills its quota: raise quota-backend-bytes")
