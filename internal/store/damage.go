@@ -33,6 +33,9 @@ const (
 // errAgain ends a run whose disk is to be opened again as it is.
 var errAgain = errors.New("the node starts again")
 
+// errDiscard ends a run whose damaged database must go. Set aside, it would keep the room that the node needs to rejoin.
+var errDiscard = errors.New("there is no room to mend the metadata, and other nodes have all of it")
+
 // scrubMetadata returns 1 if the metadata is damaged, and then ends the run.
 func (n *node) scrubMetadata(ctx context.Context, limit *rate.Limiter) (damaged int, _ error) {
 	err := mend.Verify(ctx, n.local.DB, n.env.fs, path.Join(n.cfg.Dir, metaDir), limit)
@@ -47,7 +50,7 @@ func (n *node) scrubMetadata(ctx context.Context, limit *rate.Limiter) (damaged 
 // mendMetadata is all that a run on a damaged database does. It gives up only if the store does without this node, or its own records are lost.
 func (n *node) mendMetadata(patient vfs.FS) error {
 	dir := path.Join(n.cfg.Dir, copyDir)
-	if err := n.untilSpare(n.checkRoomForCopy); err != nil {
+	if err := n.awaitRoomForCopy(); err != nil {
 		return err
 	}
 	if err := n.copyMetadata(patient, dir); err != nil {
@@ -57,6 +60,17 @@ func (n *node) mendMetadata(patient vfs.FS) error {
 		return err
 	}
 	return errAgain
+}
+
+// awaitRoomForCopy returns errDiscard once the store does without this node, and other nodes can read all of its groups.
+func (n *node) awaitRoomForCopy() error {
+	for {
+		if err := n.untilSpare(n.checkRoomForCopy); !errors.Is(err, member.ErrOutdated) {
+			return err
+		} else if n.mend.WholeElsewhere() {
+			return errDiscard
+		}
+	}
 }
 
 func (n *node) checkRoomForCopy() error {

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/record"
 )
 
@@ -219,4 +221,44 @@ func TestBadBitsInOneGroupOnEveryNodeLoseNothing(t *testing.T) {
 		c.start(i)
 	}
 	c.each(func(i int) { c.expect(i, objects) })
+}
+
+func TestANodeWithoutRoomToMendMakesRoomToRejoin(t *testing.T) {
+	t.Parallel()
+	c, objects, keys := stopWithSmallObjects(t)
+	n := c.nodes[0]
+	c.flip(0, metaDir, objects[keys[3]][6000:])
+	must(0, must(n.disk.Create(path.Join(n.cfg.Dir, metaDir, "bulk"), "")).Close())
+	n.env.fs = bulkyFS{n.disk, n.cfg.Dir}
+	c.each(c.start)
+	c.waitReady()
+	c.fill(1, "later", 3)
+	c.waitReady()
+	c.expect(0, objects)
+}
+
+// A bulkyFS has no room for a snapshot or a blob while it has the database that holds a file called bulk.
+type bulkyFS struct {
+	vfs.FS
+	dir string
+}
+
+func (b bulkyFS) full() bool {
+	_, inUse := b.Stat(path.Join(b.dir, metaDir, "bulk"))
+	_, aside := b.Stat(path.Join(b.dir, member.AsideDir, "bulk"))
+	return inUse == nil || aside == nil
+}
+
+func (b bulkyFS) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if b.full() {
+		return vfs.DiskUsage{AvailBytes: 16 * mib}, nil
+	}
+	return b.FS.GetDiskUsage(dir)
+}
+
+func (b bulkyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if path.Base(path.Dir(name)) == incomingDir && b.full() {
+		return nil, syscall.ENOSPC
+	}
+	return b.FS.Create(name, category)
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
@@ -106,6 +107,15 @@ func run(ctx context.Context, cfg Config, env environment) error {
 		switch env.damaged = errors.Is(err, mend.ErrDamaged); {
 		case env.damaged:
 			cfg.Log.Error("mending the metadata", "err", err)
+			continue
+		case errors.Is(err, errDiscard):
+			cfg.Log.Error("deleting the metadata and rejoining as a new member", "err", err)
+			if err := env.fs.Rename(path.Join(cfg.Dir, metaDir), path.Join(cfg.Dir, copyDir)); err != nil { // So a crash leaves no part in use.
+				return fmt.Errorf("delete metadata: %w", err)
+			}
+			if err := blobdir.SyncDir(env.fs, cfg.Dir); err != nil {
+				return fmt.Errorf("delete metadata: %w", err)
+			}
 			continue
 		case errors.Is(err, errAgain) || errors.Is(err, trust.ErrRefuted):
 			continue

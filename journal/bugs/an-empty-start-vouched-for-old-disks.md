@@ -19,5 +19,6 @@ The other way round, a node that rebooted beside a dead one waited until somethi
 **Cost.** If one node is away, a second reboots and the third loses its disk, an operator is now needed.
 
 **Left.** The empty start still suffices for a snapshot from the 2 s after the absent node fell silent, and once the fellow has answered in this run.
+A model as tester also lost data with a node that went away while the other was stopped for its snapshot: a contact need not have run since. Being in touch would have to be mutual.
 
 **Tests.** `TestAStartWithoutAVolumeVouchesForNoDisk` and `TestAnOperatorVouchesForARebootedNodeBesideADeadOne`. `TestAWitnessThatIsLostIsNotWaitedFor` relied on that very start, and now vouches.

@@ -23,5 +23,6 @@ At first a damaged log was dropped whole, which needed a state as of its end. On
 **Left.** Damage to the few blocks with a node's own records, or to Pebble's manifest or logs, still sets all aside at once. If one group is damaged on all three nodes and no two have stopped at the same entry, all three wait with their files intact, and serve nothing.
 
 **Attempt to break it,** by a model as tester. A state was at first fetched whole or not at all. So with three bad bits in one group, one scrub stopped every node. States as of the same entry are now joined key by key (`TestBadBitsInOneGroupOnEveryNodeLoseNothing`).
+A full node without room for the copy set its metadata aside, and then had none to rejoin. It now deletes it, once others have read each of its groups whole (`TestANodeWithoutRoomToMendMakesRoomToRejoin`).
 
 **Tests.** `TestABadBitInEachNodesMetadataLosesNothing`, `TestMetadataThatNoNodeCanMendStaysInPlace` and `TestAScrubFindsAndMendsASmallObject`.

@@ -65,6 +65,36 @@ func (svc Service) ServeState(q request, emit func(piece []byte) error) error {
 	return groups.Records(snap, []byte(catalog.SpaceOf(q.Group)), q.From)(emit)
 }
 
+// WholeElsewhere reports whether each group that this node should hold has another that reads its state to the end.
+func (svc Service) WholeElsewhere() bool {
+	r, me := svc.View.Roster(), svc.Local.Self.ID
+	for g := range r.Placement {
+		whole := func(id roster.NodeID) bool {
+			return id != me && svc.ask(request{Store: r.Store, Version: r.Version, Member: id, Group: g}, func([]byte) error { return nil }) == nil
+		}
+		if holders := r.Holders(g); slices.Contains(holders, me) && !slices.ContainsFunc(holders, whole) {
+			return false
+		}
+	}
+	return true
+}
+
+// ask passes a member's answer to take. That may be this node.
+func (svc Service) ask(q request, take func(piece []byte) error) error {
+	if q.Member == svc.Local.Self.ID {
+		return svc.ServeState(q, take)
+	}
+	ctx, cancel := context.WithCancel(svc.Local.Ctx)
+	defer cancel()
+	silence := time.AfterFunc(member.AskTimeout, cancel)
+	defer silence.Stop()
+	m, _ := svc.View.Roster().ByID(q.Member)
+	return svc.Local.Client.Fetch(ctx, m.Addr, StatePath, q, func(piece []byte) error {
+		silence.Reset(member.AskTimeout)
+		return take(piece)
+	})
+}
+
 // A Copy is a new database that is being filled.
 type Copy struct {
 	Service
@@ -147,12 +177,7 @@ func (c *Copy) extend(id roster.NodeID, group int) (added bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithCancel(c.Local.Ctx)
-	defer cancel()
-	silence := time.AfterFunc(member.AskTimeout, cancel)
-	defer silence.Stop()
-	take := func(piece []byte) error {
-		silence.Reset(member.AskTimeout)
+	err = c.ask(q, func(piece []byte) error {
 		batch := c.db.NewBatch()
 		defer batch.Close()
 		if err := batch.SetRepr(slices.Clone(piece)); err != nil {
@@ -160,13 +185,8 @@ func (c *Copy) extend(id roster.NodeID, group int) (added bool, _ error) {
 		}
 		added = added || !batch.Empty()
 		return batch.Commit(pebble.NoSync)
-	}
-	if id == c.Local.Self.ID {
-		err = c.ServeState(q, take)
-		return added, err
-	}
-	m, _ := c.View.Roster().ByID(id)
-	if err = c.Local.Client.Fetch(ctx, m.Addr, StatePath, q, take); err == nil {
+	})
+	if m, _ := c.View.Roster().ByID(id); err == nil && id != c.Local.Self.ID {
 		c.Local.Log.Warn("took a group's metadata from another node in place of a damaged one", "group", group, "from", m.Name)
 	}
 	return added, err
