@@ -25,6 +25,7 @@ type lifecycleService struct {
 	repo      *snapshot.Repo
 	describer describeService
 	losses    lossFinder
+	quotas    *quotaService
 }
 
 // Remove implements the API.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -55,8 +57,24 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 			try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
 			return tx.Rollback(v.ID, generation, wish), nil
 		})
+		if err == nil {
+			svc.releaseIfOverQuota(ctx, h)
+		}
 		return &v1.RollbackResponse{Actor: a}, err
 	})
+}
+
+// releaseIfOverQuota lets a rollback take a tenant back below its quota, against which the states that rollbacks leave count.
+func (svc lifecycleService) releaseIfOverQuota(ctx context.Context, h heads.Head) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	room, err := svc.quotas.roomOf(ctx, spec.Tenant(h.Spec.Name))
+	if err == nil && room < 0 {
+		err = svc.repo.Heads.ReleaseLeft(ctx, h.ID)
+	}
+	if err != nil { // The rollback stands.
+		slog.Warn("cannot compare what a rollback has left with its tenant's quota", "actor", h.ID, "error", err)
+	}
 }
 
 // endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.

@@ -102,7 +102,7 @@ func Start(t *leader.Term, config Config) *Services {
 	room := roomKeeper{t, config, usage}
 	describer := describeService{t, repo, clients, config.HostFiles, newShares("listings", maxListings), newShares("checks", maxChecks)}
 	losses := lossFinder{t, describer}
-	lifecycle := lifecycleService{t, repo, describer, losses}
+	lifecycle := lifecycleService{t, repo, describer, losses, quotas}
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
 	images := imageService{t, repo, clients, quotas}
 	nodes := nodeService{t, config, make(chan struct{}, 1)}

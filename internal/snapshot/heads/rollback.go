@@ -62,6 +62,15 @@ func (h *Head) leave() {
 	h.Left = append(slices.Clone(h.Left[max(0, len(h.Left)+1-MaxLeft):]), Left{h.Generation, wallclock.Now()})
 }
 
+// ReleaseLeft lets the states that rollbacks have left be retired like any other history. The owner carries on.
+func (t *Table) ReleaseLeft(ctx context.Context, id string) error {
+	_, err := t.Update(ctx, id, func(h *Head, _ bool) error {
+		h.Left, h.aside = nil, true
+		return nil
+	})
+	return err
+}
+
 func (h Head) keepsLeft(generation uint64, now time.Time) bool {
 	return slices.ContainsFunc(h.Left, func(l Left) bool { return l.Generation == generation && now.Before(l.At.Add(KeepLeftFor)) })
 }
