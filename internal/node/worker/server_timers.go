@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type serverTimers struct {
 	seen time.Time
 	// dues has the ends of the timers that are kept punctually, in order.
 	dues []time.Time
+	// missed has, for each due that the last look did not find, since when none has.
+	missed map[time.Time]time.Time
 }
 
 // begin carries the quiet time and the punctual timers over a sleep, which has ended early by so much.
@@ -49,19 +52,26 @@ func (t *serverTimers) begin(now time.Time, early time.Duration, a spec.Actor) {
 	slices.SortFunc(t.dues, time.Time.Compare)
 }
 
-// followLocked brings the dues up to date with the timers that show. A due that no longer shows stays only if it is the first or near.
+// followLocked brings the dues up to date with the timers that show. A due that no longer shows stays if it is the first or near,
+// and otherwise for wakeAhead: a thread shows its timer only while it waits.
 // A timer takes the place of a due only if it is far, so that one tick cannot pass its punctuality on to the next.
 func (t *serverTimers) followLocked(now time.Time, showing []time.Duration, punctual func(left time.Duration) bool) {
 	const near = 2 * wakeAhead
+	same := func(due time.Time, left time.Duration) bool { return (due.Sub(now) - left).Abs() < wakeAhead } // A restore delays a timer.
 	var dues []time.Time
+	missed := map[time.Time]time.Time{}
 	for _, due := range t.dues {
-		if left := due.Sub(now); left >= 0 && (dues == nil || left <= near) {
+		if !slices.ContainsFunc(showing, func(left time.Duration) bool { return same(due, left) }) {
+			missed[due] = cmp.Or(t.missed[due], now)
+		}
+		since, missing := missed[due]
+		if left := due.Sub(now); left >= 0 && (dues == nil || left <= near || missing && now.Sub(since) < wakeAhead) {
 			dues = append(dues, due)
 		}
 	}
+	t.missed = missed
 	for _, left := range showing {
-		same := func(due time.Time) bool { return (due.Sub(now) - left).Abs() < wakeAhead } // A restore delays it.
-		if punctual(left) || left > near && slices.ContainsFunc(t.dues, same) {
+		if punctual(left) || left > near && slices.ContainsFunc(t.dues, func(due time.Time) bool { return same(due, left) }) {
 			dues = append(dues, now.Add(left))
 		}
 	}

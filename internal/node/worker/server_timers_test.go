@@ -80,3 +80,20 @@ func TestAServersJobGoesOnAndItsHousekeepingSeldomWakesIt(t *testing.T) {
 		}
 	})
 }
+
+// A thread shows no timer until it is back in its wait, as just after a restore.
+func TestATimerStaysPunctualThroughLooksThatMissIt(t *testing.T) {
+	const end = 23 * time.Second
+	for missedFor, punctual := range map[time.Duration]bool{time.Second: true, 6 * time.Second: false} {
+		var timers serverTimers
+		var s sign
+		start := time.Unix(1e9, 0)
+		timers.begin(start, 0, spec.Actor{Quiet: time.Minute, Punctual: []time.Duration{6 * time.Second, end}})
+		timers.next(start, s, time.Second)
+		timers.next(start.Add(missedFor), s, time.Second)
+		s.Timers = []time.Duration{end - 7*time.Second}
+		if next, _ := timers.next(start.Add(7*time.Second), s, time.Second); (next == s.Timers[0]) != punctual {
+			t.Errorf("after it was missed for %v, the actor runs in %v for a timer in %v", missedFor, next, s.Timers[0])
+		}
+	}
+}
