@@ -208,7 +208,9 @@ func (s *Session) KillFirst() error {
 func (s *Session) signal(target pidns.ActorPID, sig unix.Signal, note func(sent bool) error) error {
 	return s.tree.inInit(s.tree.ctx, func(init *tracee.Process) error {
 		if chans.IsClosed(s.done) && (s.err == nil || errors.Is(s.err, errForgotten)) { // Else only the watch has ended.
-			return nil
+			if s.err != nil || target > 0 || !s.leftJobs(init) {
+				return nil
+			}
 		}
 		if err := note(false); err != nil {
 			return err
@@ -218,6 +220,15 @@ func (s *Session) signal(target pidns.ActorPID, sig unix.Signal, note func(sent 
 		}
 		return note(true)
 	})
+}
+
+// leftJobs reports whether processes hold the outputs of a command that has ended, and no stranger has taken its group's number.
+func (s *Session) leftJobs(init *tracee.Process) bool {
+	if s.tty || !isHeld(s.stdout) && !isHeld(s.stderr) {
+		return false
+	}
+	_, err := init.Call(unix.SYS_KILL, s.pid, 0)
+	return errors.Is(err, unix.ESRCH)
 }
 
 // Resize sets the size of the command's terminal. It does nothing without one.

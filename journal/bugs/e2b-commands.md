@@ -15,7 +15,7 @@
 
 **Not chosen.** Killing the process group at a timeout: at E2B a server that the command has started lives on. A timeout by the wall clock: it would kill a command at the end of a long pause. `tail -f` as the program: it wakes each second, so the actor never rests.
 
-**What failed.** A shell that started `sleep` in a loop. It did so after the creation had returned, and ended the sandbox if the first command had removed that program.
+**What failed.** A shell that started `sleep` in a loop. It did so after the creation had returned, and ended the sandbox if the first command had removed that program. And at first a kill spared the jobs of a command whose shell had exited, as a tester found: the engine signalled no group after its leader's end.
 
 **Cost.** As at E2B, `server &` without a redirection now holds its command until the timeout, and a background command is killed at its timeout. A sandbox has one more process, and its creation one more file call. A write over a file is made twice, and as at E2B a reader can see a mixture.
 

@@ -66,10 +66,11 @@ func testCommands(_ *localtest.Cluster, u user) {
 	late.want("late\nexit status 7")
 	open(u, "Connect", &pb.Selection{Process: &pb.Selector{Pid: late.pid}}).want("exit status 7")
 
-	server := u.start(`{ ` + afterExit + `; echo up; sleep 1d; } &`)
+	server := u.start(`{ ` + afterExit + `; echo up; sleep 1d; } & echo $! >/tmp/job`)
 	server.want("up\n")
 	u.want("POST /process.Process/SendSignal", fmt.Sprintf(`{"process":{"pid":%d},"signal":"SIGNAL_SIGKILL"}`, server.pid), 200, "")
 	server.want("exit status 0")
+	u.start("while [ -e /proc/$(cat /tmp/job) ]; do sleep 0.05; done").want("exit status 0")
 
 	u.start("echo a longer one >inbox; ln inbox link").want("exit status 0")
 	u.want("POST /files?path=inbox", "new ", 200, "")
