@@ -65,3 +65,11 @@ eef90c09 and 212938f6 ran alternately, three times each, on an otherwise idle vi
 
 No cost shows beyond the spread of the runs. These agents have half the reference worker's size, and neither shared memory nor large private file mappings.
 A first attempt at the full size filled that machine's disk, under both builds, and gave no figure.
+
+Shared memory does cost more, as it is no longer mapped, and is read only while its actor stands. eef90c09 and ad177128 ran alternately on such a machine, with `go test ./internal/engine/memory -run '^$' -bench SharedPause -benchtime 5x`:
+
+| Milliseconds in each run | eef90c09 | ad177128 |
+|---|---|---|
+| Pause, memfd | 53, 45, 48 | 65, 61, 62 |
+| Pause, anonymous | 19, 19, 24 | 24, 31, 31 |
+| Whole cut, either | 258 to 461 | 717 to 797 |
