@@ -18,4 +18,4 @@ if [[ -z ${CONTROL:-} ]]; then
 fi
 within 60 ready store 3 && stet resume a >/dev/null || wrong "stuck: $(states store)"
 [[ $(note a) == acknowledged ]] && right "generation $acked is there"
-wrong "generation $acked was acknowledged, and a reads '$(note a)'; all stores are ready; store-1 keeps: $(ls "$NODES/store-1" | paste -sd ' ')"
+wrong "generation $acked was acknowledged, and a reads '$(note a)'; all stores are ready"
