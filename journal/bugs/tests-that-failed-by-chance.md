@@ -146,3 +146,8 @@ A leader now stores the choice as incomplete before it goes over the heads, and 
 | A head is found under another key after a pass has gone by it, and the pass's end clears the finding. | Findings are cleared as a pass begins. No test forces this one. |
 
 Heads go back only with a recovery of the store, which has them all checked again, or with a backup, which takes the choice back too. One that is put back by hand is unknown until it is read.
+
+## A spool's room
+
+`TestASpoolGivesItsRoomToActorsFiles` wrote 135 MiB. The writer gets 99 beside the spool, and within two seconds of its removal 134 to 135. The last bytes came only after one or two rounds of 30 s, probably those of writeback. After two, the leader had moved the unsaved hot actor by itself, and the test's own move failed.
+Version 6 takes about 1 MiB more of that disk, which was not traced, and so needed the second round. The test now writes 120 MiB, which still fit only without the spool.

@@ -30,9 +30,9 @@ func TestASpoolGivesItsRoomToActorsFiles(t *testing.T) {
 	c.Up("--workers", "2", "--bandwidth", starved)
 	c.Run("run", "--name", "writer", "--node", "worker-1", "--disk", "1GiB", "--interval", "0", "--", "sleep", "600")
 	runChurner(c, "--node", "worker-1")
-	// These fit only without the spool.
+	// These fit only without the spool: the writer gets 99 MiB beside it, and about 135 without.
 	c.Eventually(func() error {
-		_, err := c.Try("exec", "writer", "--", "sh", "-c", "touch file; yes | head -c $((135 * 1048576 - $(stat -c %s file))) >>file && sync file")
+		_, err := c.Try("exec", "writer", "--", "sh", "-c", "touch file; yes | head -c $((120 * 1048576 - $(stat -c %s file))) >>file && sync file")
 		return err
 	})
 	if c.Run("move", "hot"); c.Inspect("hot").Epoch != 2 {
