@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -40,6 +41,15 @@ func TestACutWaitsForALingeringClose(t *testing.T) {
 	out.Send("x")
 	out.Succeed()
 	a.Cut()
+}
+
+func TestAHeldCutEndsALingeringClose(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.StartC("testdata/uninterruptible.c", "linger").Expect("begun")
+	if _, err := a.TryCut(engine.CutOptions{Hold: true}, true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestACutWaitsForACoreDump(t *testing.T) {

@@ -13,3 +13,5 @@
 **Left.** After those 30 s the `close` is ended as before: a program may linger for ever, and an unsaved actor is the greater harm. So is one that begins between the look and the interrupt. To carry the wait on would take code in the process that learns when a closed socket's bytes are acknowledged, and no call tells that.
 
 **Tests.** `TestACutWaitsForACoreDump`, which holds the dump with a frozen volume, and `TestACutWaitsForALingeringClose` failed without it.
+
+**A regression**, found by a model as tester. The wait also put off last cuts, so `stet down` ended without saving and a move failed. A held cut now ends the `close` at once. `TestAHeldCutEndsALingeringClose` failed without that.

@@ -30,3 +30,8 @@ Each test failed without its fix.
 **Cost.** Six more reads of the kernel's memory in a pause for each network of a sandbox. Two optional fields, which earlier workers pass over.
 
 **Left.** A setting that was raised, used and lowered again. A domain that is split across namespaces, with a debugger on one side.
+
+**Two regressions**, found by a model as tester. Each test failed without its repair.
+
+- An `ip_unprivileged_port_start` above 32768 was acknowledged and never restored: the kernel refuses it while local ports begin lower. The restore now moves that range up first; the program's own range is still not saved (`high_ports`).
+- The holder made every unbound socket, so one from before its domain came back inside. The cut now notes, in one more optional field, whether the socket was made within that domain. Any other comes back outside all domains (`outside_socket`).

@@ -19,7 +19,11 @@ func (c *capture) captureLandlock() error {
 	if domains == nil {
 		return nil
 	}
+	socketFiles := map[uint64]uint64{}
 	for _, d := range c.descs {
+		if d.Kind == KindSocket {
+			socketFiles[d.Socket] = d.address
+		}
 		if d.Flags&unix.O_PATH == 0 && (d.Kind == KindFile || d.Kind == KindTerminal) {
 			d.Denied = c.files.Landlock.Denied(d.address)
 		}
@@ -33,7 +37,10 @@ func (c *capture) captureLandlock() error {
 			}
 		}
 	}
-	for _, u := range c.state.Sockets.Unix { // A restore makes every socket outside all domains.
+	for _, u := range c.state.Sockets.Unix { // A restore makes every socket with a name outside all domains.
+		if file := socketFiles[u.ID]; u.Name == nil && file != 0 {
+			u.InDomain = c.files.Landlock.MadeWithin(file, u.Creds.Pid)
+		}
 		if u.Name != nil && !u.Closed && (u.Listening || u.Type == unix.SOCK_DGRAM) && domains.JudgesSockets(domains.Of(u.Creds.Pid)) {
 			return tracee.Unsupported("the Unix socket %q of pid %d, whose Landlock domain restricts such sockets", u.Name, u.Creds.Pid)
 		}

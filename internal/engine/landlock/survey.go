@@ -24,6 +24,7 @@ type Survey struct {
 	layout
 	mounts *mounts.Table
 	state  State
+	known  map[uint64]Domain // By their nodes in the kernel's hierarchy.
 
 	mu       sync.Mutex
 	rulesets bool
@@ -36,8 +37,7 @@ func NewSurvey(g *tracee.Group, namespaces *nest.Survey, table *mounts.Table) (*
 		return nil, nil //nolint:nilerr // Then there is none.
 	}
 	var r kernel.Reader
-	s := &Survey{layout: l, mounts: table, state: State{Threads: map[pidns.ActorPID]Domain{}}}
-	known := map[uint64]Domain{}
+	s := &Survey{layout: l, mounts: table, known: map[uint64]Domain{}, state: State{Threads: map[pidns.ActorPID]Domain{}}}
 	for _, p := range g.Procs[1:] {
 		for _, t := range p.Threads {
 			if !t.Status.NoNewPrivs && namespaces.SetOf(p.NSPid) == nil { // It takes either that or a capability.
@@ -49,7 +49,7 @@ func NewSurvey(g *tracee.Group, namespaces *nest.Survey, table *mounts.Table) (*
 			}
 			if domain := l.domainOf(&r, task); domain != 0 {
 				var err error
-				if s.state.Threads[t.NSTid], err = s.addDomain(&r, r.Struct(domainStruct(), domain), known); err != nil {
+				if s.state.Threads[t.NSTid], err = s.addDomain(&r, r.Struct(domainStruct(), domain)); err != nil {
 					return nil, err
 				}
 			}
@@ -61,14 +61,14 @@ func NewSurvey(g *tracee.Group, namespaces *nest.Survey, table *mounts.Table) (*
 	return s, nil
 }
 
-// addDomain adds the layers that are not among known, which is by their nodes in the kernel's hierarchy.
-func (s *Survey) addDomain(r *kernel.Reader, domain kernel.Struct, known map[uint64]Domain) (Domain, error) {
+// addDomain adds the layers that are not yet known.
+func (s *Survey) addDomain(r *kernel.Reader, domain kernel.Struct) (Domain, error) {
 	var fresh []uint64
 	node := domain.Number("hierarchy")
-	for ; node != 0 && known[node] == 0; node = r.Field("landlock_hierarchy", node, "parent") {
+	for ; node != 0 && s.known[node] == 0; node = r.Field("landlock_hierarchy", node, "parent") {
 		fresh = append(fresh, node)
 	}
-	id := known[node]
+	id := s.known[node]
 	if len(fresh) == 0 {
 		return id, nil
 	}
@@ -80,7 +80,7 @@ func (s *Survey) addDomain(r *kernel.Reader, domain kernel.Struct, known map[uin
 		}
 		s.state.Layers = append(s.state.Layers, Layer{id, *ruleset})
 		id = Domain(len(s.state.Layers))
-		known[node] = id
+		s.known[node] = id
 	}
 	return id, nil
 }
@@ -128,6 +128,24 @@ func (s *Survey) ScopesOwner(file uint64) bool {
 	var r kernel.Reader
 	blob := r.Container("landlock_file_security", "allowed_access", r.Field("file", file, "f_security")+s.allowed)
 	return r.Field("landlock_file_security", blob, "fown_subject.domain|fown_domain") != 0 || r.Err != nil
+}
+
+// MadeWithin reports whether a thread has a domain, and the file at that address in the kernel was made in it or in a descendant.
+func (s *Survey) MadeWithin(file uint64, tid pidns.ActorPID) bool {
+	own := s.state.Threads[tid]
+	if own == 0 {
+		return false
+	}
+	var r kernel.Reader
+	domain := r.Pointer(r.Field("cred", r.Field("file", file, "f_cred"), "security") + s.domain)
+	if domain == 0 {
+		return false
+	}
+	node := r.Field(domainStruct(), domain, "hierarchy")
+	for node != 0 && s.known[node] != own {
+		node = r.Field("landlock_hierarchy", node, "parent")
+	}
+	return node != 0
 }
 
 // State returns nil if there is neither a domain nor a ruleset.

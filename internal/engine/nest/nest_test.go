@@ -66,7 +66,8 @@ func TestLostRights(t *testing.T) {
 		t.Skip(err)
 	}
 	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
-		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy", "unmapped_file_ids")
+		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy", "unmapped_file_ids",
+		"outside_socket", "high_ports")
 }
 
 func TestFiles(t *testing.T) {

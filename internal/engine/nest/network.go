@@ -10,6 +10,11 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 )
 
+const (
+	unprivilegedPorts = "ipv4/ip_unprivileged_port_start"
+	firstLocalPort    = 32768 // Of ip_local_port_range in a new namespace.
+)
+
 // networkSettings are those under /proc/sys/net that let a socket reach a state which it otherwise could not.
 // Each has its member of the kernel's struct net, and its value in a new namespace.
 var networkSettings = []struct {
@@ -19,7 +24,7 @@ var networkSettings = []struct {
 	{"unix/max_dgram_qlen", "unx.sysctl_max_dgram_qlen", 10},
 	{"core/somaxconn", "core.sysctl_somaxconn", 4096},
 	{"ipv4/igmp_max_memberships", "ipv4.sysctl_igmp_max_memberships", 20},
-	{"ipv4/ip_unprivileged_port_start", "ipv4.sysctl_ip_prot_sock", 1024},
+	{unprivilegedPorts, "ipv4.sysctl_ip_prot_sock", 1024},
 	{"ipv4/ip_nonlocal_bind", "ipv4.sysctl_ip_nonlocal_bind", 0},
 	{"ipv6/ip_nonlocal_bind", "ipv6.sysctl.ip_nonlocal_bind", 0},
 }
@@ -40,6 +45,9 @@ func (n *Namespace) readNetwork(r *kernel.Reader, address uint64) {
 
 // setUpNetwork adds the calls by which a member makes a new network namespace like n.
 func (n *Namespace) setUpNetwork(s *script.Script) {
+	if start := n.Settings[unprivilegedPorts]; start > firstLocalPort { // The kernel lets no local port be privileged.
+		writeFile(s, "/proc/sys/net/ipv4/ip_local_port_range", strconv.Itoa(int(start))+" 65535")
+	}
 	for _, setting := range networkSettings {
 		if value, changed := n.Settings[setting.name]; changed {
 			writeFile(s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))

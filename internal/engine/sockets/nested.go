@@ -192,9 +192,9 @@ func (r *Restored) asMaker(creds Creds, net nest.ID, f func(Creds) error) error 
 }
 
 // createUnix is like create. Landlock judges a connection by the domain in which its listener
-// was made, so a holder that has one makes the socket that has yet to get a name.
+// was made, so a socket from within its holder's domain that has yet to get a name is made by that holder.
 func (r *Restored) createUnix(u *Unix) error {
-	if u.Name != nil || !r.process(u.Creds).Landlocked {
+	if !u.InDomain || !r.process(u.Creds).Landlocked {
 		_, err := r.create(&u.Common)
 		return err
 	}

@@ -108,6 +108,8 @@ type Unix struct {
 	Creds     Creds
 	Listening bool `cbor:",omitempty"`
 	Backlog   int  `cbor:",omitempty"`
+	// InDomain says that one without a name was made within the Landlock domain of the process in Creds.
+	InDomain bool `cbor:",omitempty"`
 	// Waiting lists the clients that a listener has yet to accept, oldest first.
 	Waiting []uint64  `cbor:",omitempty"`
 	Queue   []Message `cbor:",omitempty"`

@@ -42,6 +42,8 @@ type Options struct {
 	Filters int
 	// Barred, if set, reports whether a security module keeps a debugger from attaching to a thread.
 	Barred func(debugger, thread pidns.HostPID) bool
+	// EndLingers interrupts the closes that linger, instead of waiting for them.
+	EndLingers bool
 	// Late lists processes that run on for Grace after the others have stopped, so that
 	// they can finish what the others have asked of them.
 	Late  []pidns.HostPID

@@ -80,7 +80,7 @@ func (s *stopper) awaitUninterruptible(closing []pidns.HostPID) error {
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		dumping = slices.DeleteFunc(dumping, func(tid pidns.HostPID) bool { return !dying(tid, s.roster.address(tid)) })
 		closing = slices.DeleteFunc(closing, func(tid pidns.HostPID) bool {
-			return time.Since(s.roster.lingersSince) > longestLinger || !lingers(tid)
+			return s.options.EndLingers || time.Since(s.roster.lingersSince) > longestLinger || !lingers(tid)
 		})
 		switch {
 		case len(dumping)+len(closing) == 0:

@@ -191,6 +191,24 @@ static void late_listener(void) {
 	CHECK(!connect_to(&address));
 }
 
+static void outside_socket(void) {
+	const struct sockaddr_un addresses[] = {{AF_UNIX, "\0none"}, {AF_UNIX, "\0outer"}};
+	int fds[2];
+	for (int i = 0; i < 2; i++) fds[i] = socket(AF_UNIX, SOCK_STREAM, 0), restrict_to(ruleset(0, 0, ABSTRACT_SOCKETS));
+	checkpoint(), checkpoint();
+	for (int i = 0; i < 2; i++) {
+		listen_at(&addresses[i], fds[i]);
+		FAILS(connect_to(&addresses[i]), EPERM);
+	}
+}
+
+static void high_ports(void) {
+	enter(0, CLONE_NEWNET);
+	put("/proc/sys/net/ipv4/ip_local_port_range", "49152 65535"), put("/proc/sys/net/ipv4/ip_unprivileged_port_start", "49152");
+	restore_twice();
+	CHECK(atoi(get("/proc/sys/net/ipv4/ip_unprivileged_port_start")) == 49152);
+}
+
 static void unmapped_file_ids(void) {
 	int entered[2];
 	char path[32], map[32];
@@ -218,6 +236,6 @@ int main(int argc, char **argv) {
 		{"read_only", read_only}, {"own_terminal", own_terminal}, {"ipc", ipc}, {"lease", lease}, {"client", client}, {"closed_root", closed_root},
 		{"loopback_down", loopback_down}, {"long_queue", long_queue}, {"rule_on_socket", rule_on_socket}, {"queues", queues}, {"orphan", orphan},
 		{"nested_orphan", nested_orphan}, {"owners", owners}, {"late_listener", late_listener}, {"idle_policy", idle_policy},
-		{"unmapped_file_ids", unmapped_file_ids},
+		{"unmapped_file_ids", unmapped_file_ids}, {"outside_socket", outside_socket}, {"high_ports", high_ports},
 	}, argv);
 }
