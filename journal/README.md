@@ -175,3 +175,4 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Figures of the second release](second-release-figures.md)
 - [Figures of version 5](version-5-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [What testers found in version 6](testers-of-version-6.md)

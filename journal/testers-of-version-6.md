@@ -1,0 +1,37 @@
+# What testers found in version 6
+
+All testers were models that had not written the code. Each fixed find has its file in [`bugs/`](bugs). Each open one is a script under `test/known`, whose head gives its trigger and cause.
+
+| Part | Finds | Of those, caused by a fix | Still open |
+|---|---|---|---|
+| The changes after eef90c09, and upgrades | 10 | 7 | Two gaps of the feed |
+| The TypeScript and Go clients, and E2B's URLs and ports | 12 | 0 | An upload's draft after a restart |
+| A record of 32 minutes, 408 faults and 102,547 requests, with directed attempts | 7 | 0 | A late file call after a rollback; a copy's draft; `RLIMIT_CPU` |
+| The fixes to memory, tmpfs and workers' disks | 6 | 6 | |
+| The fixes to `restart`, resting and secrets | 4 | 3 | A secret in a shared snapshot's environment |
+| The fixes to the store | 6 | 4 | Damaged footers on two nodes; an empty start that still vouches |
+| The fixes to connections | 6 | 5 | A two-way stream of HTTP/2 that waits for its reply's end |
+| The upgrade, and the later fixes to calls and clients | 3 | 2 | |
+| The fixes to debuggers, Landlock and followers' cuts | 6 | 3 | A failed early rebuild; queued signals; a Landlocked terminal |
+
+The long record lost no acknowledged checkpoint or durable write, and judged 110 of 231 promises. Its pauses were 103 ms at p99, at a load of up to 175 on 32 cores.
+Two rolling upgrades from eef90c09, with old and new leaders in turn, lost none of 1,612 acknowledged writes.
+
+Two fixes stay although they made a case worse. The scrub that finds damaged footers replaces one that lost data unseen, and the held stream replaces a silent loss of uploads.
+
+## Tests that second readers found weaker
+
+| Test | How |
+|---|---|
+| The simulator's check of adoptions | An adopted cut's rebuild must have ended, and no longer have succeeded. So nothing checks that such a cut can run. A trial restore would close that. |
+| `TestAWitnessThatIsLostIsNotWaitedFor` | The node now waits for an operator to vouch. Its check of the data is the same. |
+| `TestMounts/crowded` | It has 140 binds in place of 140 file systems, which took over a minute on a busy host. That time is an open lead. |
+| `TestKnownAPauseVisitsEachOfACrowd` | It counts a pause's work, and no longer compares its time with 100 ms. |
+
+## Leads
+
+- One of about 600 core dumps still lacked `WCOREDUMP` under checkpoints.
+- With 50,000 files in a sandbox's tmpfs and `--interval 1s`, an idle actor stood for 5.5 to 7 s of 10, against 4.3 to 5.5 before.
+- A rollback that finds its tenant over its quota drops the states that earlier rollbacks had left, in silence.
+- `TestARetiringNodeEndsNoReplyOfHTTP2` failed once at a load of 170. By reading, `holdRequest` takes a client that lags with its window updates for one whose replies are over.
+- No tester has tried workers whose host directories differ, early offers, `--vouch`, or late requests under real partitions.
