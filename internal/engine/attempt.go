@@ -49,7 +49,7 @@ func (c *cutter) stopAll(ctx context.Context, s policy.Stop, beginning func(), w
 		Limit: s.Limit, Daring: darings[s.Sleepers], Wanted: wanted, Expected: 2 * c.lastPause, Beginning: beginning,
 		Tardy: s.Late, TardyLimit: s.LateLimit, Late: s.Servers, Grace: s.Grace,
 		Nudging: s.Nudging, Braking: s.Braking, Lead: s.Lead, Leading: s.Leading,
-		EndLingers: c.Hold, // No later cut makes up for a last one.
+		EndLingers: !c.Routine, // A move or a shutdown depends on it.
 	})
 	if c.checkpoint.NoteStop(s, err); errors.Is(err, obstacle.SlowStop) {
 		c.count(s.Limit)

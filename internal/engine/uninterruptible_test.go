@@ -21,7 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-func expectPutOff(t *testing.T, a *enginetest.Actor, reason string) {
+func expectPutOff(t *testing.T, a *enginetest.Actor, o engine.CutOptions, reason string) {
 	t.Helper()
 	group, err := tracee.Stop(t.Context(), a.Sandbox.Pid(), tracee.Options{Limit: policy.FirstLimit})
 	if err == nil {
@@ -37,17 +37,17 @@ func TestACutWaitsForALingeringClose(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("testdata/uninterruptible.c", "linger")
 	out.Expect("begun")
-	expectPutOff(t, a, "lingers")
+	expectPutOff(t, a, engine.CutOptions{Routine: true}, "lingers")
 	out.Send("x")
 	out.Succeed()
 	a.Cut()
 }
 
-func TestAHeldCutEndsALingeringClose(t *testing.T) {
+func TestARequestedCutEndsALingeringClose(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	a.StartC("testdata/uninterruptible.c", "linger").Expect("begun")
-	if _, err := a.TryCut(engine.CutOptions{Hold: true}, true); err != nil {
+	if _, err := a.TryCut(engine.CutOptions{}, true); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -85,7 +85,7 @@ func TestACutWaitsForACoreDump(t *testing.T) {
 			t.Fatalf("no dump begins: %v", err)
 		}
 	}
-	expectPutOff(t, a, "core dump")
+	expectPutOff(t, a, engine.CutOptions{}, "core dump")
 	if err := release(); err != nil {
 		t.Fatal(err)
 	}

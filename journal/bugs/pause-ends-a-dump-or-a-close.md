@@ -14,4 +14,4 @@
 
 **Tests.** `TestACutWaitsForACoreDump`, which holds the dump with a frozen volume, and `TestACutWaitsForALingeringClose` failed without it.
 
-**A regression**, found by a model as tester. The wait also put off last cuts, so `stet down` ended without saving and a move failed. A held cut now ends the `close` at once. `TestAHeldCutEndsALingeringClose` failed without that.
+**A regression**, found by a model as tester. The wait also put off last cuts, so `stet down` ended without saving and a move failed. Only routine cuts wait now; any other, a `stet checkpoint` too, ends the `close` at once. Exempting held cuts alone left both failing. `TestARequestedCutEndsALingeringClose` failed without that.
