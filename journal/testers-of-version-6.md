@@ -26,6 +26,7 @@ Two fixes stay although they made a case worse. The scrub that finds damaged foo
 | The simulator's check of adoptions | An adopted cut's rebuild must have ended, and no longer have succeeded. So nothing checks that such a cut can run. A trial restore would close that. |
 | `TestAWitnessThatIsLostIsNotWaitedFor` | The node now waits for an operator to vouch. Its check of the data is the same. |
 | `TestMounts/crowded` | It has 140 binds in place of 140 file systems, which took over a minute on a busy host. That time is an open lead. |
+| `TestACutWaitsForALingeringClose` | It covers only routine cuts. Making others wait lost work at a `down`, so that part of the bug is open again. |
 | `TestKnownAPauseVisitsEachOfACrowd` | It counts a pause's work, and no longer compares its time with 100 ms. |
 
 ## Leads
