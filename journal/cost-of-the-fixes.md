@@ -73,3 +73,13 @@ Shared memory does cost more, as it is no longer mapped, and is read only while 
 | Pause, memfd | 53, 45, 48 | 65, 61, 62 |
 | Pause, anonymous | 19, 19, 24 | 24, 31, 31 |
 | Whole cut, either | 258 to 461 | 717 to 797 |
+
+The first benchmark ran again with all of these fixes. In the last three runs, marked *, the machine's host withheld 143 to 230 s of processor time, against 5 to 16 s in the others.
+
+| Each run's | eef90c09 | 6a9bb608 |
+|---|---|---|
+| p99 of seconds lost | 4.41, 4.92, 5.64* | 2.61, 8.08*, 7.46* |
+| The same, had it died at its oldest cut | 4.99, 7.95, 6.07* | 4.80, 8.33*, 8.53* |
+| Longest of all agents' last pauses (ms) | 14.3, 8.1, 14.3* | 7.6, 10.8*, 10.1* |
+
+The later build's two disturbed runs are worse than the earlier build's one. So a cost on a starved machine is not ruled out.
