@@ -27,7 +27,7 @@ An exit used to be "after running out of memory" if anything had ever been kille
 A kill with no such shortage in the last 10 s is the host's, or that of a limit further up. It ends the instance, whichever process it hit: a parent whose child is killed may well exit by itself.
 The check comes each second, before each commit and before an exit, so no generation holds the damage. The actor goes on from its last, with a loss like any other. The worker's log has the cause.
 
-**Left.** A host's kill within 10 s of the actor's own counts as its own. So does one while no worker runs, if the actor has ever met its limit.
+[The log overrules that count](a-hosts-kill-beside-the-actors-own.md) where it knows better.
 
 **Tests.** `TestCommandsAreKilledForMemoryBeforeTheProgram` runs on a cluster. A real shortage can hang the machine, so `TestAKillIsTheGroupsOwnOnlyAfterItHasRunOut` and `TestAKillByTheHostIsNoExit` use stand-ins.
 I also ran the watch in an emulated guest of 600 MiB: on Linux 6.12 with version 2, and on 6.1 with version 1, which Debian's 6.12 lacks. On both it judged and named the victim rightly for the group's limit, its parent's and the machine's memory. No whole worker was run there.

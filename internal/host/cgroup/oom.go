@@ -2,12 +2,9 @@ package cgroup
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,14 +23,19 @@ type Kills struct {
 }
 
 // An OOMWatch tells why a group's processes were killed. The kernel counts kills of every cause together,
-// and apart from them the times that the group's own limit could not be kept. Goroutines may share it.
+// and apart from them the times that the group's own limit could not be kept. Its log can overrule those counts. Goroutines may share it.
 type OOMWatch struct {
 	group *Group
 
 	mu sync.Mutex
 	// Version 1 counts no such times. It signals notices for them and for those further up, and above for the latter alone.
-	// These two and the kernel's log are -1 if they are not open.
-	notices, above, log int
+	// These two are -1 if they are not open.
+	notices, above int
+	log            oomLog
+	// A kill is counted between its two lines in the log, so a look can fall between any two of the three.
+	// killed and news are what the last look saw. A foreign victim stays news until it is counted.
+	killed bool
+	news   oomNews
 	// kills and shortages are the counts so far, and shortAt is when the second last rose.
 	kills, shortages int64
 	shortAt          time.Time
@@ -41,21 +43,22 @@ type OOMWatch struct {
 	noticed int64
 }
 
-// WatchOOM begins a watch. It reports the kills from before only if the group has never met its limit.
+// WatchOOM begins a watch. It reports the kills from before only if they cannot all have been for the group's own limit.
 func (g *Group) WatchOOM() *OOMWatch {
-	w := &OOMWatch{group: g, notices: -1, above: -1, log: -1}
+	w := &OOMWatch{group: g, notices: -1, above: -1, log: openOOMLog(filepath.Base(g.paths.Memory))}
 	if dir := g.paths.Memory; dir != g.paths.Unified {
 		if w.above = subscribe(filepath.Dir(dir)); w.above >= 0 {
 			w.notices = subscribe(dir)
 		}
 	}
-	if log, err := unix.Open("/dev/kmsg", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil { // Otherwise victims have no names.
-		w.log = log
-		_, _ = unix.Seek(log, 0, io.SeekEnd)
+	kills, _ := g.OOMKills() // A failure shows at the first look.
+	if kills > 0 {
+		w.news.foreign = w.log.read().foreign
+	} else {
+		w.log.skip()
 	}
-	if met := w.limitMet(); met > 0 {
-		w.kills, _ = g.OOMKills() // A failure shows at the first look.
-		if w.shortAt = time.Now(); w.notices < 0 {
+	if met := w.limitMet(); met > 0 && !w.news.foreign {
+		if w.kills, w.shortAt = kills, time.Now(); w.notices < 0 {
 			w.shortages = met
 		}
 	}
@@ -117,40 +120,29 @@ func (w *OOMWatch) Look(now time.Time) (k Kills, err error) {
 	if shortages > w.shortages {
 		w.shortages, w.shortAt = shortages, now
 	}
-	if kills <= w.kills {
-		return k, nil
+	news, fresh := w.log.read(), max(kills-w.kills, 0)
+	news.foreign = news.foreign || w.news.foreign
+	news.victims = append(w.news.victims, news.victims...)
+	switch {
+	case fresh == 0 && w.killed && news.unplaced:
+		k.Outside = 1
+	case news.foreign || news.unplaced || w.news.unplaced || now.Sub(w.shortAt) >= killLag:
+		k.Outside = fresh
+	default:
+		k.Own = fresh
 	}
-	if now.Sub(w.shortAt) < killLag {
-		k.Own = kills - w.kills
-	} else {
-		k.Outside = kills - w.kills
+	if fresh > 0 {
+		k.Names, news = news.victims, oomNews{}
 	}
-	w.kills, k.Names = kills, w.victims()
+	w.kills, w.killed, w.news = w.kills+fresh, k.Own > 0, news
 	return k, nil
-}
-
-// victims returns the names of the group's victims that the kernel has logged since the last call. It logs ten in 5 s at most.
-func (w *OOMWatch) victims() (names []string) {
-	record, mark := make([]byte, 8192), "/"+filepath.Base(w.group.paths.Memory)+",task="
-	for {
-		n, err := unix.Read(w.log, record)
-		if errors.Is(err, unix.EPIPE) { // Some records have been overwritten.
-			continue
-		} else if err != nil || n == 0 {
-			return names
-		}
-		if _, rest, ours := strings.Cut(string(record[:n]), mark); ours {
-			name, _, _ := strings.Cut(rest, ",pid=")
-			names = append(names, name)
-		}
-	}
 }
 
 // Close ends the watch.
 func (w *OOMWatch) Close() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, fd := range []*int{&w.notices, &w.above, &w.log} {
+	for _, fd := range []*int{&w.notices, &w.above, &w.log.fd} {
 		if *fd >= 0 {
 			unix.Close(*fd)
 			*fd = -1

@@ -18,6 +18,7 @@ type madeUpGroup struct {
 	t                *testing.T
 	watch            *OOMWatch
 	kills, shortages int
+	logged           string
 }
 
 func newMadeUpGroup(t *testing.T, legacy bool) *madeUpGroup {
@@ -33,7 +34,28 @@ func newMadeUpGroup(t *testing.T, legacy bool) *madeUpGroup {
 		}
 	}
 	g.kill(0)
+	usual := kernelLog
+	kernelLog = filepath.Join(dir, "kmsg")
+	t.Cleanup(func() { kernelLog = usual })
+	g.log()
 	return g
+}
+
+// These lines are as mm/oom_kill.c writes them.
+const (
+	ownVictim     = "oom-kill:constraint=CONSTRAINT_MEMCG,nodemask=(null),cpuset=/,mems_allowed=0,oom_memcg=/w/actor,task_memcg=/w/actor,task=cc1,pid=7,uid=9"
+	parentsVictim = "oom-kill:constraint=CONSTRAINT_MEMCG,nodemask=(null),cpuset=/,mems_allowed=0,oom_memcg=/w,task_memcg=/w/actor,task=cc1,pid=7,uid=9"
+	hostsVictim   = "oom-kill:constraint=CONSTRAINT_NONE,nodemask=(null),cpuset=/,mems_allowed=0,global_oom,task_memcg=/w/actor,task=cc1,pid=7,uid=9"
+	neighbour     = "oom-kill:constraint=CONSTRAINT_NONE,nodemask=(null),cpuset=/,mems_allowed=0,global_oom,task_memcg=/w/other,task=/actor,task=,pid=7,uid=9"
+	groupsKill    = "Memory cgroup out of memory: Killed process 7 (cc1) total-vm:8kB, anon-rss:4kB, file-rss:0kB, shmem-rss:0kB, UID:9 pgtables:4kB oom_score_adj:0"
+	hostsKill     = "Out of memory: Killed process 7 (cc1) total-vm:8kB, anon-rss:4kB, file-rss:0kB, shmem-rss:0kB, UID:9 pgtables:4kB oom_score_adj:0"
+)
+
+func (g *madeUpGroup) log(lines ...string) {
+	for _, line := range lines {
+		g.logged += "3,1,1,-;" + line + "\n"
+	}
+	g.set("kmsg", g.logged)
 }
 
 func (g *madeUpGroup) set(file, text string) {
@@ -102,5 +124,49 @@ func TestAWatchJudgesTheKillsFromBeforeIt(t *testing.T) {
 			g.begin()
 			g.expect(0, 0, int64(1-met))
 		}
+	}
+}
+
+func TestTheLogTellsAHostsKillJustAfterTheGroupsOwnShortage(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after []string // the lines around the kill's count
+		outside       bool
+	}{
+		"its own":                 {[]string{ownVictim}, []string{groupsKill}, false},
+		"its own, one of many":    {nil, []string{groupsKill}, false},
+		"beside a neighbour's":    {[]string{neighbour, hostsKill, ownVictim}, []string{groupsKill}, false},
+		"for a limit further up":  {[]string{parentsVictim}, []string{groupsKill}, true},
+		"the host's":              {[]string{hostsVictim}, []string{hostsKill}, true},
+		"the host's, one of many": {nil, []string{hostsKill}, true},
+	} {
+		for looks := range 4 { // Its bits are the gaps in which a look falls.
+			g := newMadeUpGroup(t, false)
+			g.begin()
+			g.shortages++
+			var outside int64
+			for i, step := range []func(){func() { g.log(c.before...) }, func() { g.kill(1) }, func() { g.log(c.after...) }} {
+				if step(); i == 2 || looks>>i&1 == 1 {
+					k, err := g.watch.Look(time.Unix(1, 0))
+					if err != nil {
+						t.Fatal(err)
+					}
+					outside += k.Outside
+				}
+			}
+			if outside > 0 != c.outside {
+				t.Errorf("%s, with looks %02b: %d kills were not for its limit", name, looks, outside)
+			}
+		}
+	}
+}
+
+func TestTheLogTellsAHostsKillFromBeforeTheWatch(t *testing.T) {
+	for outside, lines := range [][]string{{ownVictim, groupsKill}, {hostsVictim, hostsKill}} {
+		g := newMadeUpGroup(t, false)
+		g.shortages = 1
+		g.log(lines...)
+		g.kill(1)
+		g.begin()
+		g.expect(0, 0, int64(outside))
 	}
 }
