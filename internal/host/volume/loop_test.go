@@ -17,4 +17,5 @@ func TestARestoreThatInsistsGetsItsDeviceFromASlowOlderCopy(t *testing.T) {
 	if v := openVolume(t, c); v.state.Loop != older.state.Loop {
 		t.Fatalf("it got loop device %d in place of %d", v.state.Loop, older.state.Loop)
 	}
+	check(t, older.Close()) // Otherwise both could be removing the device, and the second would not wait for its node to go.
 }
