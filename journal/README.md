@@ -176,3 +176,4 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Figures of version 5](version-5-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What testers found in version 6](testers-of-version-6.md)
+- [Loosened tests, and cases that no longer run](loosened-tests.md)

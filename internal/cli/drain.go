@@ -40,7 +40,7 @@ func (a *app) drain() *cobra.Command {
 	// Force frees a worker at the timeout even if an actor cannot be saved or moved; the time it gains was not measured.
 	// It is off because such an actor loses its work since its last checkpoint. Turn it on if the machine will go at that
 	// time anyway. See journal/bugs/control-8-store-only-worker.md.
-	cmd.Flags().BoolVar(&req.Force, "force", false, "at the timeout, fail the remaining actors over from their last generations")
+	cmd.Flags().BoolVar(&req.Force, "force", false, "at the timeout, stop the remaining actors, saved if that takes under 5 s, and run them elsewhere")
 	return cmd
 }
 

@@ -23,6 +23,13 @@ func TestOneMremapOverTwoMappingsFailsAndLosesNothing(t *testing.T) {
 // Node draws many UUIDs from OpenSSL at once and keeps them, unless it is told not to.
 func TestOnlyNumbersThatWereDrawnAheadRepeatAfterAFailover(t *testing.T) {
 	t.Parallel()
+	if lost, again := drawAroundAFailover(t); again[0] != lost[0] || again[1] == lost[1] {
+		t.Errorf("it drew %s, and then %s", lost, again)
+	}
+}
+
+// drawAroundAFailover returns two pairs of UUIDs. The first of each is from Node's cache.
+func drawAroundAFailover(t *testing.T) (lost, again []string) {
 	a := enginetest.New(t)
 	out := a.Start("node", "-e", `const {randomUUID} = require("crypto")
 		process.stdin.on("data", () => console.log(randomUUID(), randomUUID({disableEntropyCache: true})))`)
@@ -33,9 +40,7 @@ func TestOnlyNumbersThatWereDrawnAheadRepeatAfterAFailover(t *testing.T) {
 	}
 	draw(1)
 	a.Cut()
-	lost := draw(2)
+	lost = draw(2)
 	a.Failover()
-	if again := draw(2); again[0] != lost[0] || again[1] == lost[1] {
-		t.Errorf("it drew %s, and then %s", lost, again)
-	}
+	return lost, draw(2)
 }

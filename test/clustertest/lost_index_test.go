@@ -83,7 +83,16 @@ func TestARunWaitsForAnUnreadHead(t *testing.T) {
 // If both are back before the leader has missed them, both learn that they are outdated, and no quorum is left to take them in.
 func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1)
+	c, id, url := putTwoControllersBack(t)
+	time.Sleep(2 * lease.TTL)
+	equal(t, c.get(url+"/count"), "1")
+	equal(t, c.nodes["w1"].host.Deadline(id) > fence.Now(), true)
+	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(t).Epoch, 1)
+}
+
+// putTwoControllersBack starts the followers from backups that lack the returned actor.
+func putTwoControllersBack(t *testing.T) (c *cluster, id, url string) {
+	c = newCluster(t, 3, 1)
 	_, leader := c.states()
 	followers := slices.DeleteFunc([]string{"c1", "c2", "c3"}, func(name string) bool { return name == leader })
 	backups := t.TempDir()
@@ -101,17 +110,14 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 		c.start(name)
 		c.awaitReady()
 	}
-	urls := c.counting("w1", 1)
-	id := c.inspect("w1-0").Id
+	url = c.counting("w1", 1)["w1-0"]
+	id = c.inspect("w1-0").Id
 	c.wipe(followers...)
 	for _, name := range followers {
 		check(t, os.CopyFS(filepath.Join(c.nodes[name].dir, "etcd"), os.DirFS(filepath.Join(backups, name))))
 	}
 	c.start(followers...)
-	time.Sleep(2 * lease.TTL)
-	equal(t, c.get(urls["w1-0"]+"/count"), "1")
-	equal(t, c.nodes["w1"].host.Deadline(id) > fence.Now(), true)
-	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, id))(t).Epoch, 1)
+	return c, id, url
 }
 
 func TestADrainedWorkerStaysSoAfterTheIndexIsLost(t *testing.T) {

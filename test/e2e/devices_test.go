@@ -177,15 +177,26 @@ while open("ask").read():
 // A hung worker keeps its copy's device numbers, and under others the lock would not protect the file.
 func TestALockedActorWaitsForAHungWorkerOnItsKernel(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, "--workers", "2")
+	c, before, after := hangALockedActor(t)
+	if after.State == "running" {
+		t.Fatal("it runs with other numbers")
+	}
+	c.Run("fault", "kill", before.Node)
+	c.Await("a", func(a localtest.Actor) bool { return a.Epoch > before.Epoch && a.State == "running" })
+}
+
+// hangALockedActor returns once the actor runs elsewhere, or has been refused there.
+func hangALockedActor(t *testing.T) (c *localtest.Cluster, before, after localtest.Actor) {
+	c = localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--", "python3", "-c", holdsADatabase)
 	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-e", "/opt/own"); return err })
 	c.Checkpoint("a")
-	before := c.Inspect("a")
+	before = c.Inspect("a")
 	c.Run("fault", "hang", before.Node)
-	c.Await("a", func(a localtest.Actor) bool {
-		return a.State != "running" && strings.Contains(a.LastError, "the device number of /app/notes.db")
+	return c, before, c.Await("a", func(a localtest.Actor) bool {
+		if a.State == "running" {
+			return a.Epoch > before.Epoch
+		}
+		return strings.Contains(a.LastError, "the device number of /app/notes.db")
 	})
-	c.Run("fault", "kill", before.Node)
-	c.Await("a", func(a localtest.Actor) bool { return a.Epoch > before.Epoch && a.State == "running" })
 }

@@ -321,7 +321,10 @@ func TestStrangerInTheListingIsLeftAlone(t *testing.T) {
 // The kernel frees an interrupted thread when its tracer dies, so its wait ends as after SIGSTOP. Nothing worse happens.
 func TestAKilledServerDoesNoMoreThanInterruptAWait(t *testing.T) {
 	t.Parallel()
-	v := startVictim(t, "testdata/fragile.c", "repeat")
+	killServerAtEachStep(startVictim(t, "testdata/fragile.c", "repeat"))
+}
+
+func killServerAtEachStep(v *victim) {
 	for step := 1; step < 30; step++ {
 		cmd := reexec.Command("doomed-tracer", strconv.Itoa(int(v.pid)), strconv.Itoa(step), "both")
 		cmd.SysProcAttr = nil

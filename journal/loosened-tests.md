@@ -1,0 +1,43 @@
+# Loosened tests, and cases that no longer run
+
+A model read the history from 235eed42 to eef90c09 for tests that had become weaker. This records what became of those that belong to no bug's file.
+
+## The checker's judge
+
+| It had excused | Now |
+|---|---|
+| A move that replaced two instances, if the first one's worker had lacked the store for 10 s | The recorder lists the nodes four times a second. The excuse needs a listing within 2 s that called the worker unhealthy, and a successor elsewhere. |
+| An old instance's late line, if any later instance used that connection | Each line says how many the program had sent when it noticed its epoch. A connection that goes on must have no older line from there on, late or not. The count can be one too high, if the cut fell inside a send. A scripted history shows the rule; no bug was planted in the relay for it. |
+
+**A second reading** of the two proofs that a suspended actor's checkpoint may return its last generation (7ab994aa, 9385938f), by a model that had not written them. Both need a head that was read as suspended in that very generation, and a call or sleep to explain it. The first also needs a later claim of that generation, and the second the same head before and after the call began. Work that a suspension had dropped would still break promise 7.
+
+## Faults that had been defined into the manual
+
+These had become usual tests that assert the fault. Those stay, as they show that nothing worse happens. Each now has a known test and a row again.
+
+| Fault | Why it is open |
+|---|---|
+| One `mremap` over two mappings | The kernel joins no mapping to one with another userfaultfd. |
+| Repeated random numbers | [Nothing tells them from a key](random-numbers-in-forks.md). |
+| A stranger's mount takes a device number; a locked actor waits for a hung worker on its kernel | [No two file systems can share a number](device-numbers.md). |
+| A killed tracer fails a wait | The kernel lets the thread go before its call can be set to restart. |
+| A new `RLIMIT_CPU` counts from the last restore | [Two programs can mean opposite things by one call](bugs/processor-limit.md). |
+| A host's shortage takes commands first | [No score applies within a group alone](bugs/killed-for-memory.md). A cgroup for commands is left to try. |
+| Two controllers from backups leave no quorum | Not tried. The third would have to give up its index when most say that they are new or outdated. |
+
+## Testers' cases that no longer run
+
+Eight do not compile, and the last two miss their set-up.
+
+| Case | Its equal |
+|---|---|
+| `warm-waits-for-each-piece` | `TestThePiecesOfALoadGiveWayOnlyOnce`, `TestARebuildThatHangsHoldsUpNoOtherMoveForLong` |
+| `tracer-on-main-thread` | `TestNoOtherGoroutineGetsTheMainThread` |
+| `skip-reuses-first-generations` | `TestSkipMovesPastTheNumbersOfAHeadThatHadNoGeneration` |
+| `host-file-parts-overwritten` | `TestAFailedUploadWritesNoWrongPartOfAHostFile` |
+| `fenced-collector-after-rollback` | `TestAFencedWriterCollectsNothingThatARollbackKeeps` |
+| `snapshot-never-catches-up` | `TestOneSnapshotIsEnoughHoweverSlow` |
+| `recover-loses-pin` | `TestARecoveryPutsLostPinsBack` |
+| `fenced-writer-sweeps-after-recover` | `TestAWriterThatARecoveryHasFencedDeletesNothing` |
+| `fsck-stops-at-damage` | `TestACheckGoesOnPastWhatItCannotRead` |
+| `running-but-stuck-without-store` | `TestAnActorWhoseWorkerCannotFetchItsPagesGoesOnElsewhere`, `TestFilesCanBeReadAlthoughTheirWorkerLosesTheStoreAsTheyLoad` |
