@@ -13,6 +13,8 @@ The catch is flow control. The client's window updates lie behind the held reque
 | A silence is a stall if 32 KiB have come since the hold and the client has written more, unless it has made a further request since the last byte | Passed with two loops of Go's client. On a local cluster it **ended 8 replies** of Node's with three: one loop had finished before the others stalled, and asked again 200 ms later |
 | **The same without that exception.** After a stall the request goes, and a later one gets another try | Of 24 connections of Node's, with one, two or three loops, 23 were ended without harm. One with three lasted to a `stop-timeout` of 30 s, and lost its replies there. One run |
 
+That rule [ended replies whose reader was behind](bugs/retiring-egress-node-ends-replies-and-uploads.md), so the node now looks for the updates themselves.
+
 My test first also required that the connection with the small window be ended while both loops ran. It never was, in five runs of twenty turns: every request began with more than a window of the other reply to come.
 There is no safe instant on such a connection, so the test now ends one loop after four turns.
 

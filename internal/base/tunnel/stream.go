@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -183,6 +184,8 @@ type session struct {
 	// covering is the End, if it is one. Only receive uses covers, which says that the peer is one too.
 	covering covering
 	covers   bool
+	// taken has the chunks that follow the one in a Deliver, and are no longer in arrived. Only deliver uses it.
+	taken [][]byte
 
 	parts   sync.WaitGroup
 	writing sync.Mutex // Taken before mu.
@@ -205,8 +208,17 @@ type session struct {
 
 type sessionKey struct{}
 
-// Undelivered returns, for the context of a Deliver, how many bytes have arrived and are not yet delivered.
-func Undelivered(ctx context.Context) int { return ctx.Value(sessionKey{}).(*session).undelivered() }
+// Following returns, within a Deliver and for its context, a copy of what has arrived behind its bytes, less the first skip.
+func Following(ctx context.Context, skip int) (rest []byte) {
+	s := ctx.Value(sessionKey{}).(*session)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, chunk := range slices.Concat(s.taken, s.arrived) {
+		n := min(skip, len(chunk))
+		rest, skip = append(rest, chunk[n:]...), skip-n
+	}
+	return rest
+}
 
 func (s *session) undelivered() int {
 	s.mu.Lock()
@@ -468,12 +480,13 @@ func (s *session) deliver() {
 			return chunks != nil || ended
 		})
 		for i := 0; err == nil && i < len(chunks); i++ {
+			s.taken = chunks[i+1:]
 			if err = s.end.Deliver(s.ctx, chunks[i]); err == nil {
 				s.delivered()
 				freeChunk(chunks[i])
 			}
 		}
-		if err == nil && ended {
+		if s.taken = nil; err == nil && ended {
 			err = s.end.Finish(s.ctx)
 		}
 		if err != nil {

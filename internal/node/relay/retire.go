@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -16,7 +17,7 @@ import (
 const (
 	// leastRequest is more than the acknowledgments and pings that a client sends during a reply, and less than a request to a model.
 	leastRequest = 256
-	// A server of HTTP/2 may send leastCredit bytes without a further word from its client.
+	// A server of HTTP/2 whose client has read all may send leastCredit bytes without a further word from it.
 	leastCredit = 32 << 10
 	// quietShare is the part of the time to stop for which a connection must be silent, and stallShare the part of that which shows a stall.
 	quietShare, stallShare = 20, 10
@@ -24,52 +25,86 @@ const (
 
 var errRetired = reason("its egress node is stopping, and a further request has begun")
 
-// A dialogue is what a connection's output has shown of it.
+// A dialogue is what a connection's bytes have shown of it.
 type dialogue struct {
 	// multiplexed says that its client has offered HTTP/2.
 	multiplexed bool
 	// answered is how much input had arrived when the actor last sent leastRequest bytes.
 	answered uint64
+	// Only Deliver uses output, and only Peek input.
+	output, input outline
+	// replied says that input has had a messagePart since output last had one. The window updates for an upload are none.
+	replied atomic.Bool
 }
 
-// offersHTTP2 looks for its preface, or for its name in a ClientHello. A chance match only costs a wait.
-func offersHTTP2(first []byte) bool {
-	return bytes.HasPrefix(first, []byte("PRI * HTTP/2")) || bytes.Contains(first, []byte("\x02h2"))
+func (f *farSocket) Peek(p []byte, offset uint64) int {
+	n := f.socket.Peek(p, offset)
+	for _, kind := range f.input.scan(offset, p[:n]) {
+		if kind == messagePart {
+			f.replied.Store(true)
+		}
+	}
+	return n
 }
 
 func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	const longestHello = 4 << 10
-	if sent := f.delivered.Load(); sent < longestHello {
-		f.multiplexed = f.multiplexed || offersHTTP2(p[:min(uint64(len(p)), longestHello-sent)])
+	from, quiet := f.delivered.Load(), f.retiring.Load()
+	if from < longestHello { // A chance match of the protocol's name in a ClientHello only costs a wait.
+		first := p[:min(uint64(len(p)), longestHello-from)]
+		f.multiplexed = f.multiplexed || bytes.HasPrefix(first, []byte("PRI * HTTP/2")) || bytes.Contains(first, []byte("\x02h2"))
+		f.output.fromClient = true
 	}
-	if len(p) < leastRequest {
-		return f.socket.Deliver(ctx, p)
-	}
-	if quiet := f.retiring.Load(); quiet != nil && f.received() > f.answered {
-		if !f.multiplexed {
+	if !f.multiplexed && len(p) >= leastRequest {
+		if quiet != nil && f.received() > f.answered {
 			return errRetired
-		} else if err := f.holdRequest(ctx, len(p), *quiet); err != nil {
+		}
+		f.answered = f.received()
+	}
+	rest := p
+	for start, kind := range f.output.scan(from, p) {
+		if kind != messagePart || !f.replied.Swap(false) || !f.multiplexed || quiet == nil {
+			continue
+		}
+		request := p[max(start, from)-from:]
+		if err := f.socket.Deliver(ctx, rest[:len(rest)-len(request)]); err != nil {
 			return err
 		}
+		if err := f.holdRequest(ctx, request, *quiet); err != nil {
+			return err
+		}
+		rest = request
+		f.replied.Store(false) // Its next record is no further request.
 	}
-	f.answered = f.received()
-	return f.socket.Deliver(ctx, p)
+	return f.socket.Deliver(ctx, rest)
 }
 
-// holdRequest holds so many written bytes. It returns errRetired once no input has come for quiet, and the actor has all. The client's window updates wait behind
-// the request. So it returns nil if the silence may be for want of those, and a later request gets another try.
-func (f *farSocket) holdRequest(ctx context.Context, written int, quiet time.Duration) error {
-	first := f.received()
-	for input, heard := first, time.Now(); timers.Sleep(ctx, 10*time.Millisecond) == nil; {
-		if now := f.received(); now > input {
-			input, heard = now, time.Now()
+// holdRequest holds the next bytes to deliver. It returns errRetired once no input has come for quiet, and the actor has all. The client's window updates
+// wait behind the request. So it returns nil if the silence may be for want of those, and a later request gets another try.
+// How much had arrived before the hold says nothing of the server's credit, since the client may have been behind by its whole window.
+func (f *farSocket) holdRequest(ctx context.Context, request []byte, quiet time.Duration) error {
+	const step = 10 * time.Millisecond
+	ahead, from, looked, updated := f.output, f.delivered.Load(), 0, false
+	look := func(p []byte) {
+		for _, kind := range ahead.scan(from+uint64(looked), p) {
+			updated = updated || kind == updatePart
 		}
-		updated := tunnel.Undelivered(ctx) > written
-		starved := updated && input-first >= leastCredit
-		switch kept, _ := f.Offsets(); {
-		case starved && time.Since(heard) > quiet/stallShare:
+		looked += len(p)
+	}
+	look(request)
+	first := f.received()
+	// Silence is counted in steps, so that a stall of this node is none.
+	for input, silent := first, time.Duration(0); timers.Sleep(ctx, step) == nil; silent += step {
+		kept, _ := f.Offsets()
+		if now := f.received(); now > input || kept < now && !updated {
+			input, silent = now, 0
+		}
+		look(tunnel.Following(ctx, looked-len(request)))
+		starved := updated || looked > len(request) && input-first >= leastCredit // An update can share its record with a request.
+		switch {
+		case starved && silent > quiet/stallShare:
 			return nil
-		case kept == input && time.Since(heard) > quiet:
+		case silent > quiet:
 			return errRetired
 		}
 	}
