@@ -175,14 +175,21 @@ func (r *Resolver) resolve(client, proto string, query *dns.Msg) *dns.Msg {
 }
 
 func (r *Resolver) relay(proto string, query *dns.Msg) *dns.Msg {
+	return askInTurn(r.servers(), query, func(ctx context.Context, server netip.AddrPort) (net.Conn, error) {
+		return DialFrom(ctx, r.from, proto, server)
+	})
+}
+
+type serverDialer func(context.Context, netip.AddrPort) (net.Conn, error)
+
+func askInTurn(servers []netip.AddrPort, query *dns.Msg, dial serverDialer) *dns.Msg {
 	reply := refusal(query, dns.RcodeServerFailure)
-	servers := r.servers()
 	for i, server := range servers {
 		timeout := queryTimeout
 		if i == len(servers)-1 {
 			timeout = lastTimeout
 		}
-		if got, err := r.ask(proto, server, query, timeout); err == nil {
+		if got, err := ask(dial, server, query, timeout); err == nil {
 			if reply = got; got.Rcode != dns.RcodeServerFailure && got.Rcode != dns.RcodeRefused {
 				break
 			}
@@ -213,10 +220,10 @@ func (r *Resolver) servers() (list []netip.AddrPort) {
 	return list
 }
 
-func (r *Resolver) ask(proto string, server netip.AddrPort, query *dns.Msg, timeout time.Duration) (*dns.Msg, error) {
+func ask(dial serverDialer, server netip.AddrPort, query *dns.Msg, timeout time.Duration) (*dns.Msg, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	conn, err := DialFrom(ctx, r.from, proto, server)
+	conn, err := dial(ctx, server)
 	if err != nil {
 		return nil, err
 	}
