@@ -113,7 +113,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 
 // finish completes a capture while the actor runs again.
 func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
-	cut := &Cut{}
+	cut := &Cut{state: &k.state}
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
 	}

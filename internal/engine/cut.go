@@ -54,6 +54,8 @@ type Cut struct {
 	Memory memory.Stats
 	// Hashed is the bytes of shared memory that the pause had to look through.
 	Hashed uint64
+
+	state *state
 }
 
 // Cut captures the tree. A failure never harms the actor, and the next cut makes up for it.

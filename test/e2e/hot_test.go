@@ -328,3 +328,18 @@ func TestAFollowersCutCountsAgainAfterARecoveryOfTheStore(t *testing.T) {
 	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation })
 	a.expectAdoption(a.wipe)
 }
+
+func TestAFollowerThatFailsEveryRebuildStillCommitsItsCut(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	dir := filepath.Join(a.c.Node("worker-2").Disk, "actors")
+	must(t, errors.Join(os.Remove(dir), os.Symlink("nowhere", dir)))
+	turn, before := a.ahead()
+	a.wipe(before.Node)
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation && now.State == "pending" })
+	must(t, os.Remove(dir))
+	must(t, os.MkdirAll(dir, 0o700)) // A rebuild may have made it.
+	if now := a.awaitFailover(before); now.RestoredFrom <= before.Generation || turnOf(t, a.Agent) < turn {
+		t.Errorf("its follower had turn %d, beyond generation %d, and now: %+v", turn, before.Generation, now)
+	}
+}

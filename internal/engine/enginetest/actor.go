@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -250,6 +251,9 @@ func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 }
 
 func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]byte) error {
+	if saved, err := engine.ShapeOf(cut.State); err != nil || !maps.Equal(saved, cut.Shape()) {
+		return errors.Join(errors.New("the cut's state has another shape once it is decoded"), err)
+	}
 	blocks, err := files.Change()
 	if err != nil {
 		return err

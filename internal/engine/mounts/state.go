@@ -128,10 +128,18 @@ func (s *State) get(id ID) *Mount { return s.Mounts[id-1] }
 func (s *State) ForbidsExec(id ID) bool { return id != 0 && s.get(id).Flags&noExec != 0 }
 
 // PidsOf returns the pid namespace of the proc that has a private source path.
-func (s *State) PidsOf(path string) nest.ID {
+func (s *State) PidsOf(path string) nest.ID { return s.FileSystemOf(path).Pids }
+
+// FileSystemOf returns the one that has a source path, or nil if no program has made that. S may be nil.
+func (s *State) FileSystemOf(path string) *FileSystem {
+	if s == nil || !Private(path) {
+		return nil
+	}
 	root, _ := Split(path)
-	i, _ := strconv.Atoi(root[len(Bench)+1:]) // rootOf has made it.
-	return s.FileSystems[i].Pids
+	if i, err := strconv.ParseUint(root[len(Bench)+1:], 10, 31); err == nil && int(i) < len(s.FileSystems) {
+		return s.FileSystems[i]
+	}
+	return nil
 }
 
 // FileIDs returns the numbers that the files with those private source paths had at the cut. It leaves out deleted names.

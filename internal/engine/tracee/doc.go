@@ -23,10 +23,14 @@ package tracee
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 )
 
 var le = binary.LittleEndian
+
+// ErrBlocked comes with the end of a group's context, if an injected call had long been asleep by then, and not for a disk or a processor.
+var ErrBlocked = errors.New("the call blocks")
 
 // An UnsupportedError names state that cannot be saved.
 type UnsupportedError struct{ What string }

@@ -307,6 +307,9 @@ func (t *Thread) await() (ptrace.Event, error) {
 			return e, nil
 		case b.Elapsed() > callPatience && g.ctx.Err() != nil:
 			err = g.ctx.Err()
+			if status, _ := hostproc.ReadStatus(t.Tid); b.Elapsed() > callLimit && status.State == 'S' {
+				err = fmt.Errorf("%w: %w", ErrBlocked, err)
+			}
 		case b.Elapsed() > astrayPatience && g.astray.Load() && !t.Process.made:
 			err = fmt.Errorf("no answer from several threads: %w", obstacle.Busy)
 		case b.Elapsed() > callLimit && !t.Process.made:

@@ -38,6 +38,9 @@ func InPool(dev uint64) bool {
 	return unix.Major(dev) == 0 && unix.Minor(dev) >= first && unix.Minor(dev) < drawn
 }
 
+// SpareSlot returns a slot for [Choose] that is no actor's.
+func SpareSlot() int { return spec.Slots + rand.N((drawn-spare)/run) }
+
 // A Set is numbers that the caller has taken from the pool and not used yet.
 type Set struct {
 	pool  *pool

@@ -64,7 +64,11 @@ func (a *assembly) mountSystemDirs() error {
 	for _, dir := range dirs {
 		wanted = append(wanted, a.Devices.Overlays[dir])
 	}
-	numbers, devices, err := devnum.Choose(wanted, spec.Slot(a.ID), cmp.Or(a.Worker, a.ID))
+	slot := spec.Slot(a.ID)
+	if a.Brief {
+		wanted, slot = make([]uint64, len(dirs)), devnum.SpareSlot()
+	}
+	numbers, devices, err := devnum.Choose(wanted, slot, cmp.Or(a.Worker, a.ID))
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	Monotonic, Boottime time.Duration
 	// Devices are those that a restored program remembers. An overlay gets another if its own is in use.
 	Devices Devices
+	// Brief says that the sandbox is about to be thrown away. Its overlays take spare device numbers, which no actor is waiting for.
+	Brief bool
 	// Worker names the caller on this machine. Its sandboxes may take over each other's device numbers at once. The default is ID.
 	Worker string
 	// HostInodes are the numbers that the host files which it holds had, by path.

@@ -71,10 +71,12 @@ func preferredLoop(id string) int { return firstLoop + int(crc32.ChecksumIEEE([]
 // otherLoop returns a device to try in place of one that is in use. It is never another actor's own.
 func otherLoop(inUse, own int) int {
 	if inUse == own || inUse >= firstLoop+loopCount {
-		return firstLoop + loopCount + rand.N(spareLoops)
+		return spareLoop()
 	}
 	return own
 }
+
+func spareLoop() int { return firstLoop + loopCount + rand.N(spareLoops) }
 
 func loopPath(n int) string { return fmt.Sprintf("/dev/loop%d", n) }
 
@@ -94,7 +96,9 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 		return nil, fmt.Errorf("open the block server's disk: %w", err)
 	}
 	defer unix.Close(disk)
-	st.Loop = cmp.Or(int(unix.Minor(c.Device)), preferredLoop(c.ID))
+	if st.Loop = cmp.Or(int(unix.Minor(c.Device)), preferredLoop(c.ID)); c.Brief {
+		st.Loop = spareLoop()
+	}
 	for began, tries := time.Now(), 0; tries < 2000; tries++ {
 		if err := errors.Join(ctx.Err(), st.save(c.Dir)); err != nil {
 			return nil, err

@@ -41,7 +41,7 @@ type serverConfig struct {
 	Present, Image, Shown page.Ranges
 	History               []byte
 	LoadAfter             time.Duration
-	Hurried               bool
+	Hurried, Brief        bool
 	// Mirrored is the blocks that the block file has from a [Mirror].
 	Mirrored page.Ranges
 	Sums     blockSums
@@ -86,8 +86,10 @@ func serve() {
 	if f.hurried.Store(c.Hurried); c.Hurried {
 		ctl.load()
 	}
-	time.AfterFunc(c.LoadAfter, ctl.load)
-	go f.hurryWhenStarved(ctl.load)
+	if !c.Brief {
+		time.AfterFunc(c.LoadAfter, ctl.load)
+		go f.hurryWhenStarved(ctl.load)
+	}
 	go func() { die(cache.tend()) }()
 
 	// The mount is in this process's own namespace, and goes when the process does.

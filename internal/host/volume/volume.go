@@ -67,6 +67,8 @@ type Config struct {
 	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
 	// [Volume.Load] comes first.
 	LoadAfter time.Duration
+	// Brief says that the volume is about to be thrown away. It takes a spare device, and fetches only the blocks that are read.
+	Brief bool
 	// Hurried is like a [Volume.Hurry] before the mount.
 	Hurried bool
 	// Mirror, if not nil, has forgotten all that differs from the base. The caller must only close it afterwards.
@@ -165,7 +167,7 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 		}
 	}
 	st := state{Size: c.Size}
-	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried}
+	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried, Brief: c.Brief}
 	told.Mirrored, told.Sums = c.Mirror.handOver(c.Dir)
 	for _, r := range told.Mirrored {
 		v.supplier.noteSent(r)

@@ -58,30 +58,31 @@ func (in *parts) base(saved *packstore.Generation) volume.Opener {
 
 // describeBase tells a volume what a generation knows of its blocks.
 func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *packstore.Generation) (err error) {
-	read := func(name string) ([]byte, error) {
-		space := saved.Space(name)
-		content := make([]byte, space.Present().Len())
-		if len(content) == 0 {
-			return nil, nil
-		}
-		if err := space.Read(ctx, content, 0); err != nil {
-			return nil, err
-		}
-		return content, nil
-	}
 	var history sync.WaitGroup
 	defer history.Wait()
-	history.Go(func() { disk.History, _ = read(volume.HistorySpace) }) // It is only a hint.
+	history.Go(func() { disk.History, _ = readWhole(ctx, saved.Space(volume.HistorySpace)) }) // It is only a hint.
 	switch {
 	case plan.Why == life.Browse:
 		disk.Check = volume.IfUnknown
 	case keepsFailing(plan.Head):
 		disk.Check = volume.Always
 	}
-	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !packstore.Lost(err) {
+	if disk.Unlinked, err = readWhole(ctx, saved.Space(volume.UnlinkedSpace)); err != nil && !packstore.Lost(err) {
 		return fmt.Errorf("read generation %d: %w", plan.From.Generation, err)
 	}
 	return nil
+}
+
+// readWhole returns the content of a small space that has no gaps.
+func readWhole(ctx context.Context, space page.Space) ([]byte, error) {
+	content := make([]byte, space.Present().Len())
+	if len(content) == 0 {
+		return nil, nil
+	}
+	if err := space.Read(ctx, content, 0); err != nil {
+		return nil, err
+	}
+	return content, nil
 }
 
 // keepsFailing reports whether the actor has lost three instances in a minute of running, as it would to a damaged file system.

@@ -35,7 +35,7 @@ type builder struct{ *parts }
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) (err error) {
-	config, actor, from := in.host.config, in.record.Spec, plan.From
+	actor, from := in.record.Spec, plan.From
 	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 && plan.Why != life.Browse && !from.Afresh {
@@ -73,19 +73,30 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	if in.volume, err = volume.Open(ctx, disk); err != nil {
 		return fmt.Errorf("open the volume: %w", err)
 	}
-	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
-		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
-		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
-		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(plan.Head.FirstName),
-	})
-	if err != nil {
-		return fmt.Errorf("start the sandbox: %w", err)
+	if err := in.startSandbox(ctx, in.sandboxConfig(needs, actor.Memory, plan.Head.FirstName, with)); err != nil {
+		return err
 	}
 	if err := in.checkDevices(needs, plan); err != nil {
 		return err
 	}
 	return in.join()
+}
+
+func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName string, with *helpers) sandbox.Config {
+	config, actor := in.host.config, in.record.Spec
+	return sandbox.Config{
+		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
+		Init: stub.ELF(), Memory: memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
+		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(firstName),
+	}
+}
+
+func (in builder) startSandbox(ctx context.Context, config sandbox.Config) (err error) {
+	if in.sandbox, err = sandbox.Start(ctx, config); err != nil {
+		return fmt.Errorf("start the sandbox: %w", err)
+	}
+	return nil
 }
 
 // join connects the worker to a sandbox, new or recovered.

@@ -83,6 +83,7 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	defer func() {
 		if result.err != nil {
 			in.savedLookups = 0
+			in.trials.noteUnsaved()
 		}
 		if err := c.close(result.err == nil); err != nil {
 			in.cancel(fmt.Errorf("the volume failed: %w", err))
@@ -94,6 +95,9 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 		return saved{err: err}
 	}
 	defer func() { in.resave(result.err, changes, c.Spaces) }()
+	if err := in.vetCut(ctx, c, changes, req); err != nil {
+		return saved{err: err}
+	}
 	if req.provisional && writer.MayRunAhead() {
 		return in.spoolCut(ctx, c, changes, req.promoted)
 	}

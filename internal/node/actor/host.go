@@ -102,7 +102,9 @@ type Host struct {
 	recoveries recoveries
 	// keeping is held while a suspended actor's warm copy is fetched, and mirroring while the mirror of one that is not hot is updated.
 	keeping, mirroring *semaphore.Weighted
-	ballast            []byte
+	// trying has the turns for trial restores.
+	trying  *semaphore.Weighted
+	ballast []byte
 
 	// strays has the ids of the actors whose sweeps wait, with true if another is due after that.
 	strays sync.Map
@@ -133,7 +135,7 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		wave: newWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1),
+		wave: newWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), trying: semaphore.NewWeighted(trialWidth),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	h.loads = newLoads(h.wave)
@@ -161,7 +163,10 @@ func OpenHost(config Config) (*Host, error) {
 	go h.shareDisk()
 	go h.keepFollowing()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
-		return h.repo.Packs.GetHostFile(ctx, f.Hash, w)
+		if err := h.repo.Packs.GetHostFile(ctx, f.Hash, w); err != nil {
+			return fmt.Errorf("%w: %w", errHostFile, err)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err

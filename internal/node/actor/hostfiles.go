@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +10,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
+
+// errHostFile marks a failure to copy a host file from the store to the worker's disk.
+var errHostFile = errors.New("copy it from the store")
 
 // A savedFile lets one actor at a time find out whether the store holds a host file.
 type savedFile struct {

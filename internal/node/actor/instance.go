@@ -163,6 +163,7 @@ func (in *Instance) end(cause error) {
 	case errors.Is(cause, life.ErrSuspended):
 		in.host.keep(in.ID())
 	case errors.Is(cause, life.ErrUnused), errors.Is(cause, context.Canceled): // The next copy may want most of it. Otherwise it expires.
+	case in.record.Started.IsZero() && in.warmCopy != nil && in.warmCopy.cache.Provisional().Generation > 0: // No other has that cut.
 	default:
 		in.dropWarm(false)
 	}

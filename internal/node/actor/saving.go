@@ -32,6 +32,7 @@ type saver struct {
 	// mayPromote delivers the scheduler's leave for that.
 	mayPromote chan struct{}
 	lead       lead
+	trials     trials
 	// charged is the memory, page cache included, that the actor had before its last granted cut.
 	charged atomic.Int64
 	// mayLoad is closed when it is the volume's turn to load.

@@ -115,6 +115,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.climbs = isHot(saved)
 		b.fetchFiles(saved, began)
 	}
+	in.trials.restored = saved.State
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(), "mirrored", in.mirrored,
 		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))

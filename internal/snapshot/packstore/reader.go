@@ -72,6 +72,11 @@ func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) 
 	return g, nil
 }
 
+// Spaces returns those of a generation whose index the caller has.
+func (ps *Store) Spaces(m format.Manifest, index format.Index) page.Source {
+	return &Generation{packs: ps, Manifest: m, Index: index}
+}
+
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
 	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name], g.Manifest.Packs}), space{g.packs, g.Index[format.PatchPrefix+name], nil}}

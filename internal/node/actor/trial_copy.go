@@ -1,0 +1,183 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+)
+
+// A trial rebuilds a cut as an instance of its own, whose ID no head has. That copy has its own volume, cgroup, device numbers
+// and closed link, never runs, and writes no record, so the next worker clears it away if this one dies.
+
+const (
+	trialPrefix = "trial-"
+	// A worker begins trialWidth trials at once. One that takes over trialTurn keeps no other waiting, and after trialPatience it ends.
+	trialWidth, trialTurn, trialPatience = 4, 2 * time.Second, 20 * time.Second
+)
+
+// shortages are the errors by which a host says that it has no more of something.
+var shortages = []error{unix.ENOMEM, unix.ENFILE, unix.EMFILE, unix.ENOBUFS}
+
+// tryRestore returns why c cannot be restored, or an [errMistrial]. The copy is taken apart in the background, and reads no more of c by then.
+func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) error {
+	h := in.host
+	if err := h.trying.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	release := sync.OnceFunc(func() { h.trying.Release(1) })
+	defer release()
+	defer time.AfterFunc(trialTurn, release).Stop()
+	defer blob.Advanced(ctx)
+
+	footprint, r := in.footprint(), in.record
+	if _, spare := h.Disk(); spare <= 0 || uint64(2*footprint.Memory) > availableMemory() {
+		return fmt.Errorf("%w: the host has no room for a copy", errMistrial)
+	}
+	r.ID, r.Spec.Memory = trialPrefix+format.NewID(), footprint.MemoryToRestore(in.sizing.memory.Load())
+	trial, writer := h.newInstance(r), in.writer.Load()
+	defer trial.cancel(life.ErrUnused)
+	ctx, cancel := context.WithTimeout(ctx, trialPatience)
+	defer cancel()
+	ctx, unbind := trial.bound(ctx)
+	defer unbind()
+	if err := in.saveHostFiles(ctx, c.HostFiles); err != nil { // The host may have replaced some.
+		return fmt.Errorf("%w: %w", errMistrial, err)
+	}
+	pages := writer.Preview(changes)
+	defer pages.Close()
+
+	verdict := make(chan error, 1)
+	in.running.Go(func() {
+		verdict <- trial.rebuildOnTrial(ctx, c.State, watchedSource{pages, trial.cancel}, writer.Head().FirstName)
+		trial.End(life.ErrUnused)
+	})
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-verdict:
+		return err
+	case <-time.After(cutPatience): // It waits for something that heeds no context, such as a lock of a stopped worker's.
+		return fmt.Errorf("%w: %w", errMistrial, context.Cause(ctx))
+	}
+}
+
+// rebuildOnTrial is [Instance.rebuild] for a trial. It leaves out the logs, connections to the outside, and most anonymous memory.
+func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages page.Source, firstName string) error {
+	if err := in.buildForTrial(ctx, state, pages, firstName); err != nil {
+		return fmt.Errorf("%w: %w", errMistrial, cmp.Or(context.Cause(ctx), err))
+	}
+	defer context.AfterFunc(ctx, in.volume.Abort)() // Nothing else wakes a process that waits for a block.
+	in.tree.LeaveHollow()
+	err := in.tree.Restore(ctx, state, pages)
+	if err == nil || errors.Is(err, tracee.ErrBlocked) {
+		return err
+	}
+	if cause := cmp.Or(in.checkKills(), context.Cause(ctx), in.volume.Err()); cause != nil {
+		return fmt.Errorf("%w: %w", errMistrial, cause)
+	} else if in.ranOut() {
+		return fmt.Errorf("it takes more memory than the actor's limit: %w", err)
+	}
+	slow := obstacle.In(err) && !errors.Is(err, hostproc.ErrGone)
+	if slow || errors.Is(err, errHostFile) || slices.ContainsFunc(shortages, func(e error) bool { return errors.Is(err, e) }) {
+		return fmt.Errorf("%w: %w", errMistrial, err)
+	}
+	return err
+}
+
+// buildForTrial is [builder.build] for a trial. Its volume fetches only what the restore reads.
+func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages page.Source, firstName string) error {
+	b, with := builder{in.parts}, in.host.launchHelpers(in.ID())
+	defer with.dismiss()
+	needs, err := engine.Describe(state)
+	if err := errors.Join(err, os.MkdirAll(in.dir, 0o700), b.writeRunDir(), with.await()); err != nil {
+		return err
+	}
+	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: in.record.Spec.Disk, Revive: needs.Revive, Check: volume.IfUnknown, Brief: true, Server: with.server}
+	if disk.Unlinked, err = readWhole(ctx, pages.Space(volume.UnlinkedSpace)); err != nil {
+		return err
+	}
+	blocks := pages.Space(volume.Space)
+	if in.record.Spec.Image != "" {
+		if err := b.useImage(ctx, &disk); err != nil {
+			return err
+		}
+		image, err := in.openImage(ctx)
+		if err != nil {
+			return err
+		}
+		blocks, disk.Grow = volume.NewOnImage(blocks, image), false
+	}
+	disk.Base = func(context.Context) (page.Space, error) { return blocks, nil }
+	if in.volume, err = volume.Open(ctx, disk); err != nil {
+		return err
+	}
+	config := b.sandboxConfig(needs, in.record.Spec.Memory, firstName, with)
+	config.Brief = true
+	if err := b.startSandbox(ctx, config); err != nil {
+		return err
+	}
+	if err := b.join(); err != nil {
+		return err
+	}
+	return in.listen()
+}
+
+// A watchedSource tells of each failure to read its pages, which a volume would wait out and a restore would take for its own.
+type watchedSource struct {
+	page.Source
+	failed func(error)
+}
+
+func (s watchedSource) Space(name string) page.Space {
+	return watchedSpace{s.Source.Space(name), s.failed}
+}
+
+type watchedSpace struct {
+	page.Space
+	failed func(error)
+}
+
+func (s watchedSpace) Read(ctx context.Context, p []byte, off uint64) error {
+	return s.watch(ctx, s.Space.Read(ctx, p, off))
+}
+
+func (s watchedSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	ctx, reject := context.WithCancelCause(ctx)
+	defer reject(nil)
+	return s.watch(ctx, s.Space.Load(ctx, want, func(p []byte, off uint64) error {
+		err := put(p, off)
+		if err != nil {
+			reject(err)
+		}
+		return err
+	}))
+}
+
+func (s watchedSpace) watch(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil { // The reader has given up.
+		return context.Cause(ctx)
+	} else if err != nil {
+		s.failed(err)
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package actor
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/shape"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+func TestWhichCutsAreTriedAndRefused(t *testing.T) {
+	type cut struct {
+		after   time.Duration
+		shape   shape.Shape
+		req     request
+		trials  []error // Each takes a second.
+		refused bool
+		unsaved bool // Its upload fails.
+	}
+	small, large, other := shape.Shape{1: 1}, shape.Shape{1: 2}, shape.Shape{1: 1, 2: 1}
+	bad, mistrial := errors.New("permission denied"), fmt.Errorf("%w: the disk is full", errMistrial)
+	passes, fails := []error{nil}, []error{bad, bad}
+	routine, last := request{routine: true}, request{handover: &lastCut{}}
+	for name, cuts := range map[string][]cut{
+		"no sandbox":        {{}},
+		"only what is new":  {{shape: small, trials: passes}, {shape: small}, {shape: large, trials: passes}, {shape: other, trials: passes}, {shape: small}, {shape: large}},
+		"one failure":       {{shape: small, trials: []error{bad, nil}}, {shape: small}},
+		"the sandbox ends":  {{shape: small, trials: fails, refused: true}, {}, {shape: small, trials: fails, refused: true}},
+		"a cause unseen":    {{shape: small, trials: passes}, {shape: other, trials: fails, refused: true}, {shape: small, trials: fails, refused: true}, {shape: small, trials: passes}},
+		"a mistrial passes": {{shape: small, trials: []error{mistrial}}, {shape: small}, {shape: small, after: time.Minute, trials: fails, refused: true}},
+		"a last cut":        {{shape: small, trials: []error{mistrial}}, {shape: small, req: last, trials: fails, refused: true}},
+		"after an outage":   {{shape: small, trials: []error{mistrial}, unsaved: true}, {shape: small, trials: fails, refused: true}},
+		"a refusal stands": {
+			{shape: small, trials: fails, refused: true}, {shape: other, req: routine, refused: true}, {shape: small, trials: []error{mistrial}, refused: true},
+			{shape: small, req: routine, after: time.Minute, trials: passes},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var known trials
+				for i, c := range cuts {
+					time.Sleep(c.after)
+					err := known.judge(t.Context(), c.shape, c.req, func() (err error) {
+						if time.Sleep(time.Second); len(c.trials) == 0 {
+							t.Fatalf("cut %d has one trial too many", i)
+						}
+						err, c.trials = c.trials[0], c.trials[1:]
+						return err
+					})
+					if _, refused := errors.AsType[*life.CaptureError](err); refused != c.refused || refused != (err != nil) || len(c.trials) > 0 {
+						t.Fatalf("cut %d: %v, with %d trials left", i, err, len(c.trials))
+					}
+					if c.refused || c.unsaved {
+						known.noteUnsaved()
+					}
+				}
+			})
+		})
+	}
+}
