@@ -42,6 +42,8 @@ type History struct {
 	Stories map[string]int `json:",omitempty"`
 	// ImageRemovals are the calls that succeeded in removing an image which an actor had.
 	ImageRemovals []Span
+	// Unhealthy has, by worker, the listings which called it that. The leader then moves its actors.
+	Unhealthy map[string][]Span `json:",omitempty"`
 	// Mended are the times at which the whole cluster was seen to work.
 	Mended []time.Duration
 	// Stuck says what did not come back by itself once all faults had ended.
@@ -173,6 +175,9 @@ type Beat struct {
 	Carried bool `json:",omitempty"`
 	// Stream is when that connection began.
 	Stream time.Duration `json:",omitempty"`
+	// Line is its number there. The program had sent From lines when it found itself in the epoch Noticed.
+	Line, From int    `json:",omitempty"`
+	Noticed    uint64 `json:",omitempty"`
 }
 
 // A Handover is a call that may replace instances but must lose nothing: a move,

@@ -57,7 +57,7 @@ func (s *subject) endsHaveCauses() {
 			s.require(false, Isolated, between.End, "epoch %d lost work on %s, where nothing failed but a neighbour was greedy", old.Epoch, old.Node)
 		case len(calls) > 0 && (!excused || !lost):
 			s.Handovers++
-			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && !s.detoured(old.Node, between) && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
+			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && !s.shed(old, next, between) && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
 				s.require(!spent[c.Span], Once, between.End, "the move at %v also replaced epoch %d", c.Start, old.Epoch)
 				spent[c.Span] = true
 			}
@@ -117,6 +117,12 @@ func (t *trial) detoured(node string, span history.Span) bool {
 	return slices.ContainsFunc(t.h.Faults, func(f history.Fault) bool {
 		return f.Node == node && t.starves(f) && span.Overlaps(history.Span{Start: f.Start + starvation, End: f.End + afterlife})
 	})
+}
+
+// shed reports whether next took old's place on another worker, as the leader was seen to drain one that was cut off from the store.
+func (t *trial) shed(old, next life, span history.Span) bool {
+	const listing = 2 * time.Second // It can follow the move by that much.
+	return next.Node != old.Node && t.detoured(old.Node, span) && slices.ContainsFunc(t.h.Unhealthy[old.Node], history.Span{Start: span.Start - listing, End: span.End + listing}.Overlaps)
 }
 
 // drainsFinish requires that no instance outlives a drain of its node.

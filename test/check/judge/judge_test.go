@@ -343,8 +343,9 @@ func TestVerdicts(t *testing.T) {
 			s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms)})
 		}},
 		{"a rebalancing loses work", Lossless, func(s *script) { s.work(ms); s.hand(history.Rebalancing); s.restore("w2") }},
-		{"a move follows at once", kept, func(s *script) { s.moveTwice(2 * starvation) }},
-		{"the same too soon", Once, func(s *script) { s.moveTwice(starvation / 2) }},
+		{"a move follows at once", kept, func(s *script) { s.moveTwice(2*starvation, "w1") }},
+		{"the same too soon", Once, func(s *script) { s.moveTwice(starvation/2, "w1") }},
+		{"the same with no drain on record", Once, func(s *script) { s.moveTwice(2*starvation, "w3") }},
 		{"that is too soon", Unharmed, func(s *script) { s.detour(starvation/2, s.checkpoint) }},
 		{"a restart once it has loaded", Unharmed, func(s *script) {
 			s.a.Kind = history.Large
@@ -463,6 +464,8 @@ func TestVerdicts(t *testing.T) {
 		{"an old line is carried through a move", kept, func(s *script) { s.hand("move"); s.restore("w2"); s.carry() }},
 		{"through a failover", Fenced, func(s *script) { s.failover(); s.carry() }},
 		{"on a connection that the next goes on with", kept, func(s *script) { s.failover(); s.carryOn(1) }},
+		{"from a generation that holds it", kept, func(s *script) { s.failover(); s.carryOnFrom(1) }},
+		{"from one that lacks it", Fenced, func(s *script) { s.failover(); s.carryOnFrom(0) }},
 		{"while the next goes on with another", Fenced, func(s *script) { s.failover(); s.carryOn(2) }},
 		{"one is sent after the new", Fenced, func(s *script) {
 			s.failover()

@@ -116,7 +116,14 @@ func (s *subject) oldOnesAreSilent() {
 	}
 	newest = 0
 	var firsts []history.Beat
+	lines := map[time.Duration][]history.Beat{}
 	for _, b := range s.Beats {
+		if b.Stream != 0 {
+			lines[b.Stream] = append(lines[b.Stream], b)
+			if i := slices.IndexFunc(lines[b.Stream], func(l history.Beat) bool { return l.Line == b.From }); i >= 0 && lines[b.Stream][i].Epoch < b.Noticed {
+				blame(lines[b.Stream][i].Epoch, b.At, "had sent a line that the restored generation lacks, on a connection that went on")
+			}
+		}
 		if b.Epoch > newest {
 			newest, firsts = b.Epoch, append(firsts, b)
 		} else if b.Epoch < newest {
@@ -136,7 +143,7 @@ func (s *subject) mayCarry(line, next history.Beat) bool {
 	if old < 0 || old+1 == len(s.lives) || !s.forgets(s.lives[old+1], s.lives[old]) {
 		return true
 	}
-	// Lines are numbered, so one that the restored generation lacks would have come twice.
+	// The later instance's lines tell whether its generation holds this one.
 	if line.Stream != 0 && slices.ContainsFunc(s.Beats, func(b history.Beat) bool { return b.Stream == line.Stream && b.At >= line.At && b.Epoch > line.Epoch }) {
 		return true
 	}

@@ -257,8 +257,9 @@ func (s *script) restThroughout(meanwhile func()) {
 }
 
 // moveTwice has two instances end during one move, after their first worker has lacked the store for so long.
-func (s *script) moveTwice(starved time.Duration) {
+func (s *script) moveTwice(starved time.Duration, unhealthy string) {
 	s.during(history.Fault{Kind: history.Isolate, Node: "w1", Peers: []string{store}}, func() { s.work(starved) })
+	s.Unhealthy = map[string][]history.Span{unhealthy: {s.span(ms)}}
 	s.hand("move")
 	for _, node := range []string{"w2", "w3"} {
 		s.checkpoint()
@@ -314,6 +315,13 @@ func (s *script) carryOn(stream time.Duration) {
 	s.carry()
 	last(s.a.Beats).Stream, next.Stream, next.Carried = 1, stream, true
 	s.a.Beats = append(s.a.Beats, next)
+}
+
+// carryOnFrom is carryOn on one connection, whose new line says how many the restored program had sent.
+func (s *script) carryOnFrom(sent int) {
+	s.carryOn(1)
+	b := last(s.a.Beats)
+	b.Line, b.Noticed, b.From = 1, b.Epoch, sent
 }
 
 // abortLate has a move report a loss, long after the death of w1.

@@ -88,7 +88,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	r := &Recorder{
 		admin: target.API, api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
 		prefix: "check-" + strings.ToLower(rand.Text()[:5]), pace: time.Duration(max(1, load.Actors/16)),
-		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}, Stories: map[string]int{}},
+		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}, Stories: map[string]int{}, Unhealthy: map[string][]history.Span{}},
 	}
 	if r.tasks = tasks; !load.Mixed {
 		r.tasks = slices.Concat(tasks, newTasks)
@@ -134,6 +134,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 		running.Go(func() { r.repeat(clients, 300*time.Millisecond, g.list) })
 	}
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
+	running.Go(func() { r.repeat(clients, 250*time.Millisecond, r.listUnhealthy) })
 	if load.Errands {
 		running.Go(func() { r.repeat(clients, time.Second, r.RunErrands) })
 		running.Go(func() { r.forkInLine(clients) })
@@ -322,6 +323,20 @@ func (r *Recorder) unready(ctx context.Context) (list []string, err error) {
 		}
 	}
 	return list, err
+}
+
+func (r *Recorder) listUnhealthy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	start := r.Now()
+	nodes, _ := r.api.Nodes(ctx) // A failed listing excuses nothing.
+	r.note(start, func(span history.Span) {
+		for _, n := range nodes {
+			if n.State == "unhealthy" {
+				r.h.Unhealthy[n.Name] = append(r.h.Unhealthy[n.Name], span)
+			}
+		}
+	})
 }
 
 // Leader returns the controller that leads, or "" if that is not known.

@@ -86,10 +86,9 @@ func (r *Recorder) answerLines(ctx context.Context, conn net.Conn, start time.Du
 		if _, err = io.ReadFull(conn, line); err != nil {
 			break
 		}
-		var number int
 		var beat history.Beat
 		var complaint string
-		if _, err := fmt.Sscan(string(line), &name, &number, &beat.After, &complaint, &beat.Epoch); err != nil || number != s.Blocks || complaint != "-" {
+		if _, err := fmt.Sscan(string(line), &name, &beat.Line, &beat.After, &complaint, &beat.Noticed, &beat.From, &beat.Epoch); err != nil || beat.Line != s.Blocks || complaint != "-" {
 			s.Bad = fmt.Sprintf("line %d is %q", s.Blocks, bytes.Join(bytes.Fields(bytes.Trim(line, "\x00")), []byte(" ")))
 		}
 		r.note(0, func(now history.Span) {

@@ -38,11 +38,16 @@ static void serve(void) {
     if ((fd = accept(server, 0, 0)) >= 0 && !fork()) echo(fd), exit(0);
 }
 
-// The kernel copies the epoch out of the mapped file as it sends.
+// The kernel copies the epoch out of the mapped file as it sends. Each line also names the last epoch that the program has noticed, and its first line since.
 static int send_line(int fd, const char *name, long number) {
+  static long noticed, from;
+  long epoch = atol(mapped_epoch);
+  __sync_synchronize();
+  if (epoch != atol(mapped_epoch)) epoch = noticed; // A cut fell between two digits.
+  if (epoch != noticed || number == 0) noticed = epoch, from = number;
   char text[LINE];
   memset(text, ' ', LINE);
-  text[snprintf(text, LINE - EPOCH, "%s %ld %ld %s", name, number, heard, bad)] = ' ';
+  text[snprintf(text, LINE - EPOCH, "%s %ld %ld %s %ld %ld", name, number, heard, bad, noticed, from)] = ' ';
   struct iovec parts[] = {{text, LINE - EPOCH}, {(void *)mapped_epoch, EPOCH}};
   return sendmsg(fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, 0) == LINE;
 }
