@@ -10,6 +10,7 @@ import (
 const (
 	atWorkingDir, atNoFollow, atRemoveDir = -100, 0x100, 0x200
 	seekData, seekHole                    = 3, 4
+	ofdGetLock, ofdSetLock                = 36, 37
 	pathMax                               = 4096
 )
 
@@ -72,4 +73,8 @@ func isMountRoot(path string) (bool, error) {
 	dir := atWorkingDir
 	err := failure(syscall.Syscall6(sysStatx, uintptr(dir), uintptr(text(path)), atNoFollow, 0, uintptr(unsafe.Pointer(&st)), 0))
 	return st.attributes&attrMountRoot != 0, err
+}
+
+func setLease(fd, kind int) error {
+	return failure(syscall.RawSyscall(syscall.SYS_FCNTL, uintptr(fd), syscall.F_SETLEASE, uintptr(kind)))
 }

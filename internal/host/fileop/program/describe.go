@@ -22,6 +22,10 @@ func read(path string) error {
 	if err != nil {
 		return err
 	}
+	c, err := claimFile(fd, reading) // A user who may not list the root still gets the file.
+	for err == nil && c.meets(writing) {
+		_ = syscall.Nanosleep(&syscall.Timespec{Nsec: 1e6}, nil) // A signal only shortens it.
+	}
 	return pour(fd, 1, math.MaxInt64)
 }
 

@@ -7,7 +7,8 @@ import "syscall"
 const InPlace = "user.stet-in-place= "
 
 // overwrite copies a whole new file into the one at path, for those who have that open or under another name.
-// It begins only once it has locked that file and reserved the room. After a failure the caller renames the new file.
+// It begins only if there may be such, and no download is under way, and once it has locked that file and reserved the room.
+// Otherwise, and after a failure, the caller renames the new file.
 func overwrite(path, filled, attributes string) (done bool) {
 	st, err := find(syscall.Stat, filled)
 	var from, to int // The process ends with the write, and that closes them.
@@ -17,8 +18,12 @@ func overwrite(path, filled, attributes string) (done bool) {
 	if err == nil {
 		to, err = syscall.Open(path, syscall.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	}
+	if err != nil || unshared(to) {
+		return false
+	}
 	const keepSize = 1
-	ready := err == nil && syscall.Flock(to, syscall.LOCK_EX|syscall.LOCK_NB) == nil && (st.Size == 0 || syscall.Fallocate(to, keepSize, 0, st.Size) == nil)
+	c, err := claimFile(to, writing)
+	ready := err == nil && !c.meets(reading) && syscall.Flock(to, syscall.LOCK_EX|syscall.LOCK_NB) == nil && (st.Size == 0 || syscall.Fallocate(to, keepSize, 0, st.Size) == nil)
 	if !ready {
 		return false
 	}
@@ -37,4 +42,10 @@ func overwrite(path, filled, attributes string) (done bool) {
 		err = syscall.Ftruncate(to, st.Size)
 	}
 	return err == nil
+}
+
+// unshared reports whether fd is known to be the only way to its file, apart from one name. The kernel grants a write lease only then.
+func unshared(fd int) bool {
+	var st syscall.Stat_t
+	return syscall.Fstat(fd, &st) == nil && st.Nlink == 1 && setLease(fd, syscall.F_WRLCK) == nil && setLease(fd, syscall.F_UNLCK) == nil
 }
