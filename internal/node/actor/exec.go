@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/engine"
@@ -54,8 +55,13 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 func (in *parts) Commands() *command.Set { return in.commands }
 
 func (in *parts) openCommands() error {
-	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom})
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom, Clock: in.monotonic})
 	return os.MkdirAll(in.path(commandsDir), 0o700)
+}
+
+func (in *parts) monotonic() time.Duration {
+	now, _ := in.sandbox.Clocks()
+	return now
 }
 
 func (in *parts) spawn(ctx context.Context, s command.Spec) (command.Process, error) {

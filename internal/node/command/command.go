@@ -71,9 +71,10 @@ type Info struct {
 	Request []byte `cbor:",omitempty"`
 	// Ephemeral is as in Spec.
 	Ephemeral bool `cbor:",omitempty"`
-	// AllOutput and Timeout are as in Spec.
-	AllOutput bool          `cbor:",omitempty"`
-	Timeout   time.Duration `cbor:",omitempty"`
+	// AllOutput is as in Spec.
+	AllOutput bool `cbor:",omitempty"`
+	// Due, if not 0, is the end of its timeout by [Config.Clock].
+	Due time.Duration `cbor:",omitempty"`
 	// Digest is that of its Spec, unless an earlier release has started it.
 	Digest []byte `cbor:",omitempty"`
 }
@@ -280,8 +281,8 @@ func decodeNote(data []byte) (n note, err error) {
 
 // keep copies the output to the log, and then records the exit code.
 func (c *Command) keep() {
-	if c.Timeout > 0 {
-		defer time.AfterFunc(c.Timeout, c.timeOut).Stop()
+	if c.Due > 0 {
+		defer time.AfterFunc(c.Due-c.set.config.Clock(), c.timeOut).Stop()
 	}
 	code, err := c.copyOutput()
 	// A process that was ended with its instance lives on in the next.

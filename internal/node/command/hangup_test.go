@@ -19,7 +19,10 @@ type sleeper struct {
 	id     string
 	hungUp atomic.Bool
 	frozen atomic.Bool
+	killed atomic.Bool
 }
+
+func (s *sleeper) KillFirst() error { s.killed.Store(true); return nil }
 
 func (s *sleeper) ID() string { return s.id }
 
@@ -78,6 +81,31 @@ func TestOnlyAnAbandonedEphemeralCommandIsHungUp(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if early || !ephemeral.hungUp.Load() || named.hungUp.Load() || len(next.List()) != 1 {
 			t.Errorf("early: %v, ephemeral: %v, named: %v, with %d left", early, ephemeral.hungUp.Load(), named.hungUp.Load(), len(next.List()))
+		}
+	})
+}
+
+func TestATimeoutGoesOnByTheActorsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, zero := t.TempDir(), time.Now()
+		clock := func() time.Duration { return time.Since(zero) }
+		ctx, end := context.WithCancel(t.Context())
+		first, next, p := sleepers(ctx, t, dir), sleepers(t.Context(), t, dir), &sleeper{id: "job"}
+		first.config.Clock, next.config.Clock = clock, clock
+		if _, err := first.Start(Spec{ID: "job", Args: []string{"x"}, Timeout: 9 * time.Second}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(6 * time.Second)
+		end()
+		time.Sleep(time.Hour)
+		zero = zero.Add(time.Hour) // It was suspended.
+		if err := errors.Join(next.Recover(), next.Adopt([]Process{p})); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second)
+		early := p.killed.Load()
+		if time.Sleep(2 * time.Second); early || !p.killed.Load() {
+			t.Errorf("killed after 8 s: %v; after 10 s: %v", early, p.killed.Load())
 		}
 	})
 }

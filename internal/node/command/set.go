@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,7 +47,7 @@ type Spec struct {
 	Ephemeral bool
 	// AllOutput has it end only once no process holds its outputs.
 	AllOutput bool
-	// Timeout, if not 0, is when its first process is killed. It counts anew in each instance and each worker's process, so it never ends early.
+	// Timeout, if not 0, is when its first process is killed. It goes by [Config.Clock].
 	Timeout time.Duration
 	// Request, if not empty, is a request id. Of the specs with the same, one is run.
 	Request string
@@ -66,6 +67,8 @@ type Config struct {
 	Fail func(error)
 	// Room, if not nil, returns how much more the actor may take of its worker's disk.
 	Room func() int64
+	// Clock is the actor's monotonic one, which stands still while it is suspended. Only a command with a timeout reads it.
+	Clock func() time.Duration
 }
 
 // A Set is the commands of one instance. Goroutines may share it.
@@ -203,7 +206,10 @@ func (s *Set) Adopt(processes []Process) (err error) {
 func (s *Set) announce(spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
 	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
-	info.AllOutput, info.Timeout = spec.AllOutput, spec.Timeout
+	if info.AllOutput = spec.AllOutput; spec.Timeout > 0 {
+		now := s.config.Clock()
+		info.Due = now + min(spec.Timeout, math.MaxInt64-now)
+	}
 	if spec.Args != nil {
 		info.Digest = spec.digest()
 	}
