@@ -151,3 +151,12 @@ Heads go back only with a recovery of the store, which has them all checked agai
 
 `TestASpoolGivesItsRoomToActorsFiles` wrote 135 MiB. The writer gets 99 beside the spool, and within two seconds of its removal 134 to 135. The last bytes came only after one or two rounds of 30 s, probably those of writeback. After two, the leader had moved the unsaved hot actor by itself, and the test's own move failed.
 Version 6 takes about 1 MiB more of that disk, which was not traced, and so needed the second round. The test now writes 120 MiB, which still fit only without the spool.
+
+## Tests that crash a worker under the default lease
+
+At a load of 150, `stet fault restart` took over a second in seven of about twenty calls, which is all that such a lease is sure to have left. The eleven tests with several workers that do so on their way to another subject now have a lease of 5 s.
+`TestARestartedWorkerSavesAnImagesActorAgain` has the default again, and excuses only a failover after a restart that it has timed at over a second. Skipping every test at such a restart was tried: it skipped tests that would have passed, and failed those with goroutines under way.
+
+## Two volumes that removed one device
+
+`TestARestoreThatInsistsGetsItsDeviceFromASlowOlderCopy` found its device's node left, in one of 20 runs at a load of 200. It had not waited for the older volume's end. By reading, both then removed the device, and the kernel tells the second that it is gone before the node is.
