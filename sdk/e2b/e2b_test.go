@@ -75,6 +75,9 @@ func testCommands(_ *localtest.Cluster, u user) {
 	u.start("echo a longer one >inbox; ln inbox link").want("exit status 0")
 	u.want("POST /files?path=inbox", "new ", 200, "")
 	u.start("cat link; ls -A").want("new inbox\nlink\nexit status 0")
+	u.start("echo old >large; ls -i large >was").want("exit status 0")
+	u.want("POST /files?path=large", strings.Repeat("x", 8<<20), 200, "") // Root writes one of that size.
+	u.start("ls -i large | cmp -s - was || echo replaced").want("replaced\nexit status 0")
 
 	brief := u
 	brief.header = map[string]string{"Connect-Timeout-Ms": "15000"}

@@ -47,5 +47,11 @@ func overwrite(path, filled, attributes string) (done bool) {
 // unshared reports whether fd is known to be the only way to its file, apart from one name. The kernel grants a write lease only then.
 func unshared(fd int) bool {
 	var st syscall.Stat_t
-	return syscall.Fstat(fd, &st) == nil && st.Nlink == 1 && setLease(fd, syscall.F_WRLCK) == nil && setLease(fd, syscall.F_UNLCK) == nil
+	if syscall.Fstat(fd, &st) != nil || st.Nlink != 1 {
+		return false
+	}
+	// An actor's root may lease only its own files. Initialization keeps to one thread, and these calls report no failure.
+	_ = syscall.Setfsuid(int(st.Uid))
+	defer syscall.Setfsuid(syscall.Geteuid()) //nolint:errcheck // As above.
+	return setLease(fd, syscall.F_WRLCK) == nil && setLease(fd, syscall.F_UNLCK) == nil
 }
