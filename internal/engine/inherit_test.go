@@ -1,56 +1,78 @@
 package engine_test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
-var waitsForFork = regexp.MustCompile(`\[sync\.RWMutex\.RLock.*\n(.+\n)*.*fds\.HoldForks.*\n(.+\n)*.*\(\*Tree\)\.rebuild`)
+var waitsForFork = regexp.MustCompile(`\[IO wait.*\n(.+\n)*.*fds\.WatchForks`)
+
+// A forkingSource calls fork when a restore first reads it.
+type forkingSource struct {
+	page.Source
+	fork func()
+}
+
+func (s forkingSource) Space(name string) page.Space { s.fork(); return s.Source.Space(name) }
 
 // A child of the worker has a copy of each descriptor until it executes, which keeps the actor's mounts busy.
-// The test stands in for one fork after another by their lock, so it is not parallel.
+// The test stands in for one by opening the pipes that are new, so it is not parallel.
 func TestARestoreWaitsForForksAfterItHasClosedTheActorsFiles(t *testing.T) {
 	const file = "pinned-by-a-fork" // A restore has a handle on a deleted file until its end.
 	a := enginetest.New(t)
 	a.Start("sh", "-c", "exec 3>"+file+"; rm "+file+"; echo running; read -r line").Expect("running\n")
 	a.Cut()
-	stacks := make([]byte, 4<<20)
-	for range 20 { // A restore can slip between two forks.
-		a.Reboot()
-		restored, opened, waited := make(chan error, 1), false, false
-		go func() { restored <- a.Tree.Restore(t.Context(), slices.Clone(a.Last.State), a.Store) }()
-		for len(restored) == 0 {
-			syscall.ForkLock.Lock()
-			for looks := 0; looks < 100 && len(restored) == 0; looks++ { // A real fork must get its turn too.
-				if waitsForFork.Match(stacks[:runtime.Stack(stacks, true)]) {
-					open := hasOpen(file)
-					opened, waited = opened || open, opened && !open
-					break
-				}
+	a.Reboot()
+	earlier, executed := slices.Collect(maps.Values(openFiles())), make(chan struct{})
+	execute := sync.OnceFunc(func() { close(executed) })
+	defer execute()
+	fork := sync.OnceFunc(func() {
+		for link, target := range openFiles() {
+			if !strings.HasPrefix(target, "pipe:") || slices.Contains(earlier, target) {
+				continue
 			}
-			syscall.ForkLock.Unlock()
+			if f, err := os.OpenFile(link, os.O_RDWR, 0); err == nil {
+				go func() { <-executed; f.Close() }()
+			}
 		}
-		if must(t, <-restored); waited {
-			return
+	})
+	restored := make(chan error, 1)
+	go func() {
+		restored <- a.Tree.Restore(t.Context(), slices.Clone(a.Last.State), forkingSource{a.Store, fork})
+	}()
+	for stacks := make([]byte, 4<<20); !waitsForFork.Match(stacks[:runtime.Stack(stacks, true)]); time.Sleep(10 * time.Millisecond) {
+		if len(restored) > 0 {
+			t.Fatalf("the restore has ended with %v before the child has executed", <-restored)
 		}
 	}
-	t.Error("each restore still had the file open at its last wait for a fork")
+	for _, target := range openFiles() {
+		if strings.Contains(target, file) {
+			t.Error("the restore still has the file open as it waits")
+		}
+	}
+	execute()
+	must(t, <-restored)
 }
 
-func hasOpen(name string) bool {
+// openFiles returns the targets of this process's descriptors, by their links.
+func openFiles() map[string]string {
 	links, _ := filepath.Glob("/proc/self/fd/*") // The pattern is sound.
-	return slices.ContainsFunc(links, func(link string) bool {
-		target, _ := os.Readlink(link) // One that has been closed is none.
-		return strings.Contains(target, name)
-	})
+	targets := map[string]string{}
+	for _, link := range links {
+		targets[link], _ = os.Readlink(link) // One that has been closed is none.
+	}
+	return targets
 }
 
 func TestCommandsInheritTheLimitsOfInitAfterAMove(t *testing.T) {

@@ -82,7 +82,11 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 // init's capabilities.
 func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader) (err error) {
 	// A child that has inherited descriptors of the actor's files keeps those and their mounts busy until it executes.
-	defer func() { fds.HoldForks()() }()
+	awaitForks, err := fds.WatchForks(ctx)
+	if err != nil {
+		return err
+	}
+	defer awaitForks()
 	sb := t.config.Sandbox
 	release, err := sb.Cgroup().Headroom(rebuildRoom(s))
 	if err != nil {

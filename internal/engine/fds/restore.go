@@ -117,7 +117,7 @@ func (r *Restorer) Restore(procs map[pidns.ActorPID]*tracee.Process) error {
 	)
 }
 
-// Close lets go of everything. Call it, and then [HoldForks], before the actor runs.
+// Close lets go of everything. Call it, and then wait by [WatchForks], before the actor runs.
 func (r *Restorer) Close() error {
 	for _, fds := range [][]int{r.copies, r.masters, r.slaves} {
 		closeAll(fds)
