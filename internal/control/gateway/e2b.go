@@ -100,7 +100,11 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 
 func answerInDoubt(w http.ResponseWriter, r *http.Request, _ error) {
 	address.BarRepetition(w, r)
-	http.Error(w, "stet: the controller gave no reply, and may have received the call", http.StatusBadGateway)
+	status := http.StatusBadGateway
+	if r.Header.Get(address.SandboxHeader) != "" { // From a sandbox, the packages take that for its end.
+		status = http.StatusInternalServerError
+	}
+	http.Error(w, "stet: the controller gave no reply, and may have received the call", status)
 }
 
 // rotating sends each request to a controller, and prefers another after a failure.

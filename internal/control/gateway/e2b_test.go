@@ -21,6 +21,14 @@ func TestACreationInDoubtIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestADoubtDoesNotSayThatTheSandboxIsGone(t *testing.T) {
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/health", nil)
+	r.Header.Set(address.SandboxHeader, "a")
+	if answerInDoubt(w, r, nil); w.Code != http.StatusInternalServerError {
+		t.Errorf("the status is %d", w.Code)
+	}
+}
+
 func TestASandboxsPublishedPortOpensWithoutAController(t *testing.T) {
 	id := address.SandboxID{Name: "sbx" + strings.Repeat("a", address.NameDigits), Actor: strings.Repeat("1", 20), Secret: strings.Repeat("2", 20)}
 	e := &e2bHosts{gateway: &gateway{routes: map[string]*route{id.Actor: {tokens: map[uint32]string{80: "token"}, sandboxHash: id.Hash()}}}}

@@ -15,6 +15,16 @@ import (
 
 // front returns a gateway that has yet to start, and whose one published port is at an address.
 func front(t *testing.T, address string) *httptest.Server {
+	g, _ := gatewayTo(t, workerOf(t, address))
+	server := httptest.NewUnstartedServer(g)
+	server.Listener = clientListener{server.Listener}
+	trackClients(server.Config)
+	t.Cleanup(server.Close)
+	return server
+}
+
+// workerOf returns a worker whose actor listens at an address.
+func workerOf(t *testing.T, address string) *httptest.Server {
 	ctx := t.Context()
 	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		tunnel.Serve(w, tunnel.Streaming, func(accept tunnel.Accepter) error {
@@ -36,12 +46,7 @@ func front(t *testing.T, address string) *httptest.Server {
 		})
 	}))
 	t.Cleanup(worker.Close)
-	g, _ := gatewayTo(t, worker)
-	server := httptest.NewUnstartedServer(g)
-	server.Listener = clientListener{server.Listener}
-	trackClients(server.Config)
-	t.Cleanup(server.Close)
-	return server
+	return worker
 }
 
 // gatewayTo returns a gateway whose one actor is at a worker.

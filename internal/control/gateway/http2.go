@@ -148,26 +148,32 @@ func (p *place) reserve(ctx context.Context, t trunk) (*trunkConn, error) {
 	return conn, nil
 }
 
-// dialHTTP2 returns a connection with a reservation, once the server has answered its preface. Closed ends with its tunnel.
+// dialHTTP2 returns a connection with a reservation, once it has taken in the server's settings. Closed ends with its tunnel.
 func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *trunkConn, closed context.Context, err error) {
 	pipe, err := p.open(ctx, t.port)
 	if err != nil {
 		return nil, nil, err
 	}
 	l, heard := newLine(pipe, t.port, t.sender), make(chan struct{})
+	hear := sync.OnceFunc(func() { close(heard) })
+	settling, settle := context.WithCancel(ctx)
+	defer settle()
+	first := &firstFrame{taken: settle}
 	defer p.idle.yieldTo(l)()
 	defer func() {
 		if err != nil {
 			l.Close()
 		}
 		<-l.spoke
-		close(heard)
+		hear()
 	}()
 	conn := new(trunkConn)
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout, MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
-		HTTP2:       &http.HTTP2Config{MaxReceiveBufferPerStream: t.window},
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return heardLine{l, heard, &conn.unread}, nil },
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: t.window},
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return heardLine{l, heard, first, &conn.unread}, nil
+		},
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	conn.ClientConn, err = transport.NewClientConn(p.gateway.ctx, "http", "actor:"+t.port)
@@ -185,8 +191,22 @@ func (p *place) dialHTTP2(ctx context.Context, t trunk) (_ *trunkConn, closed co
 	if err != nil {
 		return nil, nil, err
 	}
+	const frameHeader = 9
+	head, _ := l.in.Peek(3) // It has a frame.
+	first.left = frameHeader + int(head[1])<<8 + int(head[2])
+	hear()
+	if <-settling.Done(); ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
 	p.gateway.outlast(l)
 	return conn, pipe.Context(), nil
+}
+
+// A firstFrame is the server's. The transport has acted on it once it reads past its end, or closes the line.
+// Before that it would reserve 100 streams, whatever the server's limit.
+type firstFrame struct {
+	left  int
+	taken func()
 }
 
 // hasFrame reports whether a new line that has spoken begins with HTTP/2's SETTINGS or GOAWAY.
@@ -200,14 +220,18 @@ func (l *line) hasFrame() bool {
 type heardLine struct {
 	*line
 	heard  chan struct{}
+	first  *firstFrame
 	unread *atomic.Bool // As in trunkConn.
 }
 
 func (l heardLine) Read(p []byte) (int, error) {
 	<-l.heard
+	if l.first.left <= 0 {
+		l.first.taken()
+	}
 	l.limit.N = int64(max(len(p), l.in.Size()))
 	n, err := l.in.Read(p)
-	if err != nil {
+	if l.first.left -= n; err != nil {
 		l.unread.Store(false)
 	}
 	return n, err
@@ -217,6 +241,7 @@ func (l heardLine) Read(p []byte) (int, error) {
 // and those would reset a closed line. Some drop what is unread even at that end, so they are then only asked to close.
 // The transport calls Close again once they have.
 func (l heardLine) Close() error {
+	l.first.taken()
 	timer := time.AfterFunc(maxStall, func() { l.line.Close() })
 	context.AfterFunc(l.Context(), func() { timer.Stop() })
 	if l.unread.Swap(false) {

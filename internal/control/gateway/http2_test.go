@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -101,6 +102,28 @@ func TestStreamsOfHTTP2ShareAConnectionThatEndsWhenIdle(t *testing.T) {
 	streams.Wait()
 	if <-ended; conns.Load() != 1 {
 		t.Errorf("they took %d connections", conns.Load())
+	}
+}
+
+// Reservations beyond the limit would wait for each other.
+func TestATrunkIsOfferedOnlyOnceItKnowsTheServersLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 4
+	_, p := gatewayTo(t, workerOf(t, listen(t, func(conn net.Conn) {
+		var frame bytes.Buffer
+		_ = http2.NewFramer(&frame, nil).WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: limit})
+		_, _ = conn.Write(frame.Next(frame.Len() - 1))
+		time.Sleep(100 * time.Millisecond) // A gateway that does not wait is done by then.
+		_, _ = frame.WriteTo(conn)
+		_, _ = io.Copy(io.Discard, conn)
+	})))
+	conn, err := p.reserve(t.Context(), trunk{port: portOf(published), window: narrowWindow})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if left := conn.Available(); left != limit-1 {
+		t.Errorf("it offers %d more streams", left)
 	}
 }
 
