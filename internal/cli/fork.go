@@ -50,7 +50,7 @@ func (a *app) fork() *cobra.Command {
 	// because NAME otherwise means the caller's own actor. Turn it on to copy a shared one. See
 	// journal/bugs/guards-9-template-generation.md.
 	cmd.Flags().BoolVar(&template, "template", false, "NAME is an actor that an admin has shared with all tenants: start from its newest generation")
-	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove the copy this long from now; 0 lets it live on (default: as long as NAME was given)")
+	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove the copy this long from now; 0 lets it live on (default: as long as NAME was given, or 0 with --suspended)")
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "add to the labels that the copy inherits")
 	limits.add(cmd)
 	cmd.Flags().StringArrayVarP(&req.Env, "env", "e", nil, "set `NAME=VALUE` for the copy's later commands, or pass on NAME from this environment")

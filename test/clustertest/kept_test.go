@@ -1,12 +1,15 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -106,4 +109,18 @@ func TestASuspensionJustAfterAResumptionStartsTheLifetime(t *testing.T) {
 			t.Fatal("it never expires")
 		}
 	}
+}
+
+func TestACopyThatIsKeptInheritsNoLifetime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	must(c.Update(c.ctx, lifetime("a", time.Hour)))(t)
+	expires := func(a *v1.Actor, err error) bool { return must(a, err)(t).Expires != nil }
+	equal(t, expires(c.ForkWith(c.ctx, &v1.ForkRequest{Name: "a", NewName: "runs"})), true)
+	equal(t, expires(c.ForkWith(c.ctx, &v1.ForkRequest{Name: "a", NewName: "kept", Suspended: true})), false)
+	equal(t, expires(c.ForkWith(c.ctx, &v1.ForkRequest{Name: "a", NewName: "given", Suspended: true, Lifetime: durationpb.New(time.Hour)})), true)
+	var file bytes.Buffer
+	must(c.Export(c.ctx, "a", 0, &file, func() error { file.Reset(); return nil }))(t)
+	equal(t, expires(c.Import(c.ctx, "restored", func(w io.Writer) error { return errOf(w.Write(file.Bytes())) })), false)
 }

@@ -88,7 +88,7 @@ func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
 	}
 	if req.Lifetime != nil {
 		a.Lifetime = req.Lifetime.AsDuration()
-	} else if req.Suspended && a.LifetimeStopped() { // A copy that rests is kept as its parent is.
+	} else if req.Suspended { // It is made to be kept.
 		a.Lifetime = 0
 	}
 	if req.SuspendAtExpiry != nil {
