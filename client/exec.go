@@ -63,6 +63,9 @@ type Exec struct {
 	// when a failover has undone output that the command does not write again, or when a signal is in doubt. A move never causes it.
 	// If it is nil, that counts as output that was no longer kept.
 	Interrupted func(why string)
+	// Unbroken has output that does not go on where it stopped count so even after Interrupted has been told. It is off because such a
+	// caller can discard what was undone. Turn it on if the output is passed on. See journal/bugs/exec-repeats-output-and-succeeds.md.
+	Unbroken bool
 }
 
 // Exec runs a command to its end, following the actor as it moves, and returns
@@ -109,8 +112,8 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	case e.Terminal != nil || e.Stdout == nil && e.Stderr == nil:
 	case s.skipped > 0:
 		err = fmt.Errorf("the command has ended with code %d, but %d bytes of its output were no longer kept", *s.exitCode, s.skipped)
-	case s.untold != "":
-		err = fmt.Errorf("the command has ended with code %d, but on the way %s", *s.exitCode, s.untold)
+	case s.gap != "" || s.untold != "":
+		err = fmt.Errorf("the command has ended with code %d, but on the way %s", *s.exitCode, cmp.Or(s.gap, s.untold))
 	}
 	return int(*s.exitCode), err
 }
@@ -164,6 +167,7 @@ type session struct {
 	unfreed         int                        // How often the exit code has come.
 	signals         []*v1.SignalCommandRequest // Those that may not have arrived.
 	skipped         uint64                     // The bytes of output that were no longer kept.
+	gap             string                     // The last break in the output, if that is to be Unbroken.
 	untold          string                     // The last interruption, if there is no Interrupted.
 	telling         sync.Mutex                 // Orders interruptions.
 	stall           *timers.Stall
@@ -350,7 +354,9 @@ func (s *session) receive(stream *execStream, acks chan<- uint32, had chan strin
 		s.Cursor = cmp.Or(msg.Cursor, s.Cursor)
 		switch kind := msg.Kind.(type) {
 		case *v1.ExecResponse_Gap:
-			s.skipped += msg.Skipped
+			if s.skipped += msg.Skipped; s.Unbroken {
+				s.gap = kind.Gap
+			}
 			s.interrupt(kind.Gap)
 		case *v1.ExecResponse_Stdout:
 			err = s.write(s.Stdout, kind.Stdout)

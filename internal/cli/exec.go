@@ -47,7 +47,7 @@ that is still there. 'stet command' lists, follows and ends commands.`,
 			if detach {
 				return a.startCommand(ctx, c, e, interactive, tty)
 			}
-			e.Stdout, e.Stderr = a.stdout, a.stderr
+			e.Stdout, e.Stderr, e.Unbroken = a.stdout, a.stderr, true
 			e.Interrupted = func(why string) { a.Warn("%s", why) }
 			// Signals go to the command, which decides whether to end.
 			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))

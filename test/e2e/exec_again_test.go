@@ -94,3 +94,23 @@ func TestAnExecWhoseOutputIsTakenBackFailsUnlessItsCallerIsWarned(t *testing.T) 
 	c.Run("exec", "a", "--", "touch", "go", "end")
 	must(t, errors.Join(<-ended, <-ended))
 }
+
+func TestTheExecVerbFailsIfItsOutputIsTakenBack(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	var output, complaint screen
+	cmd := c.Command(t.Context(), "exec", "a", "--", "sh", "-c", "echo begun; until [ -e go ]; do sleep 0.05; done; cat /run/stet/epoch; until [ -e end ]; do sleep 0.05; done")
+	cmd.Stdout, cmd.Stderr = &output, &complaint
+	must(t, cmd.Start())
+	output.await(c, "begun")
+	before := c.Checkpoint("a")
+	c.Run("exec", "a", "--", "touch", "go")
+	output.await(c, "1")
+	c.Run("rollback", "a", fmt.Sprint(before))
+	c.Run("exec", "a", "--", "touch", "go", "end")
+	if cmd.Wait() == nil {
+		t.Fatal("it has succeeded")
+	}
+	complaint.await(c, "ended with code 0")
+}
