@@ -49,7 +49,7 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: []string{"sh", "-c", deliveryScript, "sh", "./" + plan.scripts()}, Stdin: r, Durable: true})
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: archive.Delivery("./" + plan.scripts()), Stdin: r, Durable: true})
 }
 
 // surveyScript prints a letter for what is in the place of each entry.
@@ -77,11 +77,6 @@ type delivery struct {
 	// moves has, for each directory that exists, the staged names of what goes into it.
 	moves map[string][]string
 }
-
-// deliveryScript runs the stream's last entry, which only a whole stream has. Its first entry removes the stages.
-const deliveryScript = `trap '[ ! -e "$1/undo" ] || sh "$1/undo"; rm -rf "$1"' EXIT
-trap 'exit 1' HUP INT TERM PIPE
-tar -xpf - --no-same-owner && sh "$1/commit"`
 
 // planDelivery takes the letters of surveyScript.
 func planDelivery(entries []archive.Entry, letters []byte) (*delivery, error) {

@@ -173,18 +173,19 @@ func (in builder) blame(ctx context.Context, err error) error {
 }
 
 // restart takes in what an actor has written, and returns its program.
-func (in builder) restart(ctx context.Context, saved *packstore.Generation) (engine.Command, error) {
+func (in builder) restart(ctx context.Context, saved *packstore.Generation) (_ engine.Command, undos []command.Spec, _ error) {
 	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		err = errNoFiles
 	}
 	if err != nil {
-		return cmd, in.blame(ctx, err)
+		return cmd, nil, in.blame(ctx, err)
 	}
 	if err := in.loadOutput(ctx, saved); err != nil {
-		return cmd, err
+		return cmd, nil, err
 	}
-	return cmd, in.adoptCommands()
+	undos = in.commands.Undos()
+	return cmd, undos, in.adoptCommands()
 }
 
 func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) error {

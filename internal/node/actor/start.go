@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -92,12 +93,13 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	built := time.Now()
 	if from.Generation == 0 || from.Afresh {
 		var cmd engine.Command
+		var undos []command.Spec
 		if from.Afresh {
-			cmd, err = b.restart(ctx, saved)
+			cmd, undos, err = b.restart(ctx, saved)
 		} else {
 			cmd, err = b.seed(ctx)
 		}
-		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, head) }
+		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, undos, head) }
 		return err
 	}
 	if plan.Why == life.Recovery || plan.Head.Abandoned || plan.Head.RollbackID != 0 {
@@ -123,14 +125,26 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	return in.adoptCommands()
 }
 
-// launch starts the actor's program.
-func (in *Instance) launch(ctx context.Context, cmd engine.Command, head heads.Head) error {
+// removeDrafts waits briefly for that, so that no later upload is given the pid by which a draft is named. A failure costs only room.
+func (in *Instance) removeDrafts(ctx context.Context, undos []command.Spec) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for _, undo := range undos {
+		if err := in.commands.RunUnseen(ctx, undo); err != nil {
+			slog.Warn("the drafts of a copy or an upload may be left", "actor", in.record.Spec.Name, "error", err)
+		}
+	}
+}
+
+// launch starts the actor's program, and after a restart the commands that remove what that has cut short.
+func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []command.Spec, head heads.Head) error {
 	_, err := in.tree.Spawn(ctx, mainSession, cmd)
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
 		return builder{in.parts}.blame(ctx, err)
 	} else if err != nil {
 		return err
 	}
+	in.removeDrafts(ctx, undos)
 	if from := in.record.RestoredFrom; from > 0 {
 		note := fmt.Sprintf("restarted with the files of generation %d on %s, epoch %d", from, in.host.config.Node, head.Epoch)
 		in.event("start", "%s", note)

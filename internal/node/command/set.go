@@ -210,6 +210,7 @@ func (s *Set) announce(spec Spec) (*Command, error) {
 		now := s.config.Clock()
 		info.Due = now + min(spec.Timeout, math.MaxInt64-now)
 	}
+	info.Undo = undoOf(spec)
 	if spec.Args != nil {
 		info.Digest = spec.digest()
 	}

@@ -62,10 +62,27 @@ func follow(path string) (string, error) {
 }
 
 // temporary returns the nth name for a new file beside path.
-func temporary(path string, n int) string {
+func temporary(path string, n int) string { return temporaryOf(os.Getpid(), path, n) }
+
+func temporaryOf(pid int, path string, n int) string {
 	const pidBits = 22
 	dir, _ := split(path)
-	return dir + ".stet-write-" + strconv.Itoa(os.Getpid()+n<<pidBits)
+	return dir + ".stet-write-" + strconv.Itoa(pid+n<<pidBits)
+}
+
+// discard removes what a process that has ended has made beside path, as a rename does, or beside where that leads, as a write does.
+func discard(path string, pid int) error {
+	target, err := follow(path)
+	for _, beside := range []string{trimSlashes(path), target} {
+		for n := 0; err == nil; n++ {
+			draft := temporaryOf(pid, beside, n)
+			if _, missing := find(syscall.Lstat, draft); missing != nil {
+				break
+			}
+			err = removeEntry(atWorkingDir, draft, 0)
+		}
+	}
+	return err
 }
 
 func writeAll(fd int, p []byte) error {

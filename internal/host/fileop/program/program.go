@@ -65,6 +65,12 @@ func run(kind, path, arg string) (err error) {
 		return makeDirs(path)
 	case "remove":
 		return remove(path)
+	case "discard":
+		pid, err := strconv.Atoi(arg)
+		if err != nil {
+			return syscall.EINVAL
+		}
+		return discard(path, pid)
 	case "rename":
 		if arg, err = expand(arg); err != nil {
 			return err
