@@ -197,6 +197,12 @@ func (c *Client) Rollback(ctx context.Context, name string, generation uint64) (
 	return res.GetActor(), err
 }
 
+// ForceRollback is Rollback, and goes on even if the present state cannot be kept.
+func (c *Client) ForceRollback(ctx context.Context, name string, generation uint64) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Rollback, &v1.RollbackRequest{Name: name, Generation: generation, Force: true})
+	return res.GetActor(), err
+}
+
 // History lists an actor's kept generations, oldest first.
 func (c *Client) History(ctx context.Context, name string) ([]*v1.Generation, error) {
 	res, err := call(ctx, c, c.api.History, &v1.HistoryRequest{Name: name})

@@ -29,12 +29,12 @@ func (c *cluster) as(role pki.Role, name string, peer pki.Role) *http.Client {
 	return &http.Client{Transport: rpc.NewTransport(c.issue(role, name), peer)}
 }
 
-// checkFreed fails unless the store holds nothing but heads, leases, feeds and the leader's own four keys.
+// checkFreed fails unless the store holds nothing but heads, leases, feeds and the leader's own five keys.
 func (c *cluster) checkFreed() {
 	c.t.Helper()
 	for _, o := range collect(c.t, c.store.List(c.ctx, "")) {
 		if !strings.HasPrefix(o.Key, "heads/") && !strings.HasPrefix(o.Key, "leases/") && !strings.HasPrefix(o.Key, "probe") && !strings.HasPrefix(o.Key, "control/feeds/") &&
-			o.Key != "control/serial" && o.Key != "access/gateway" && o.Key != "access/confined" && o.Key != "access/cluster-key" {
+			o.Key != "control/serial" && o.Key != "control/holds" && o.Key != "access/gateway" && o.Key != "access/confined" && o.Key != "access/cluster-key" {
 			c.t.Fatalf("%s is left in the store", o.Key)
 		}
 	}

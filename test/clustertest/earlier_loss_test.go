@@ -1,12 +1,15 @@
 package clustertest
 
 import (
+	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 )
@@ -51,4 +54,36 @@ func TestARepeatedExportDoesNotReachANamesake(t *testing.T) {
 	stream := must(c.repeatingAPI().Export(c.ctx, req))(t)
 	defer stream.Close()
 	equal(t, stream.Receive(), false)
+}
+
+// The call begins under one leader and reaches the next. Its actor has hardly run since the loss, so its head cannot date that.
+func TestANewLeaderDatesTheLossOfASuspendedActor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.run("a", "")
+	saved, beforeLoss := must(c.Checkpoint(c.ctx, "a", "first"))(t), time.Now()
+	c.awaitUptime("a")
+	must(c.Rollback(c.ctx, "a", saved))(t)
+	must(c.Suspend(c.ctx, "a"))(t)
+	c.outwaitLifetimes(time.Second)
+	afterLoss := time.Now()
+	c.outwaitLifetimes(time.Second)
+	_, leader := c.states()
+	c.kill(leader)
+	follower := c.controllers[int(leader[1]-'0')%3]
+	c.eventually("another leads", func() bool { _, next := c.states(); return next != "" && next != leader })
+	fork := func(name string, began time.Time) error {
+		api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+follower)
+		var err error
+		c.eventually("it is answered", func() bool {
+			req := connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: name})
+			req.Header().Set("Stet-Attempt", "2")
+			req.Header().Set("Stet-Waited", fmt.Sprint(time.Since(began).Milliseconds()))
+			_, err = api.Fork(c.ctx, req)
+			return connect.CodeOf(err) != connect.CodeUnavailable
+		})
+		return err
+	}
+	check(t, fork("b", afterLoss))
+	refused(t, fork("c", beforeLoss), connect.CodeAborted, "rolled back")
 }

@@ -144,3 +144,32 @@ func TestALeaderThatCannotFindAnActorRecordsNoNewInstance(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatIsRepeatedUnderANewLeaderIsOneCreate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	var refusals atomic.Int32
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "put" && strings.HasPrefix(op.Key, "heads/") {
+			refusals.Add(1)
+			return errCut
+		}
+		return apply()
+	})
+	run := background(func() error { return errOf(c.Run(c.ctx, specOf("a", "agent"), "", nil)) })
+	c.eventually("the head is being written", func() bool { return refusals.Load() > 0 })
+	c.kill("c1")
+	c.store.SetFault(nil)
+	c.start("c1")
+	check(t, run())
+	id, creates := c.inspect("a").Id, 0
+	for r, err := range c.Feed(c.ctx, "", 0, true) {
+		check(t, err)
+		if equal(t, r.Id, id); r.Kind == "create" {
+			creates++
+		} else if r.Kind == "running" {
+			break
+		}
+	}
+	equal(t, creates, 1)
+}

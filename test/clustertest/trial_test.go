@@ -121,16 +121,3 @@ func TestARestartWorksDuringAnUpgrade(t *testing.T) {
 	host.slow.Unlock()
 	check(t, restart())
 }
-
-func TestARollbackKeepsNothingThatHoldsItsTenantBeyondItsQuota(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 1)
-	c.run("a", "")
-	clean := must(c.Checkpoint(c.ctx, "a", "clean"))(t)
-	leftUnder := func(quota int64) int {
-		must(c.SetQuota(c.ctx, "default", &v1.Amounts{StoredBytes: quota}))(t)
-		return len(c.storedHead(must(c.Rollback(c.ctx, "a", clean))(t).Id).Left)
-	}
-	equal(t, leftUnder(1<<30), 1)
-	equal(t, leftUnder(1), 0)
-}

@@ -47,6 +47,9 @@ const SandboxSecrets Version = 6
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 
+// StoredHolds is the first version whose leaders keep cordons and a halt in the store.
+const StoredHolds Version = 6
+
 // SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
 const SealedIndex Version = 6
 

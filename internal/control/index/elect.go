@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -35,6 +36,9 @@ func (db *DB) follow(c Candidate, address string) {
 
 // Campaign has c lead or follow, one term after another, until ctx ends.
 func (db *DB) Campaign(ctx context.Context, c Candidate) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { db.keepCalendar(ctx) })
 	pace := retry.NewPace(5*time.Millisecond, 200*time.Millisecond)
 	for {
 		err := db.oneTerm(ctx, c)

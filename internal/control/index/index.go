@@ -58,6 +58,7 @@ type DB struct {
 	raft *etcdserver.EtcdServer
 	// following says that another controller is known to lead, and full that the user's etcd has no room for new actors.
 	following, full atomic.Bool
+	calendar        calendar
 }
 
 // New returns a DB that serves only [DB.Ready] and [DB.Rejoin] until it has been opened.

@@ -57,6 +57,8 @@ type Member struct {
 // Contents are all that the index holds.
 type Contents struct {
 	placement.Index
+	// WrittenBy has, for each of the Actors, a reading of this controller's monotonic clock that is no earlier than its last write.
+	WrittenBy []time.Time
 	// Version is the cluster's, or [version.Oldest] if that is below [version.SealedIndex].
 	Version version.Version
 	Members []Member

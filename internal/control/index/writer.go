@@ -59,7 +59,14 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 		if i < len(splits) {
 			to = actorKeys + splits[i:i+1]
 		}
-		add := func(kv *mvccpb.KeyValue) error { return parts[i].add(w.cipher.Load(), string(kv.Key), kv.Value) }
+		add := func(kv *mvccpb.KeyValue) error {
+			part := &parts[i]
+			err := part.add(w.cipher.Load(), string(kv.Key), kv.Value)
+			if len(part.WrittenBy) < len(part.loaded) {
+				part.WrittenBy = append(part.WrittenBy, w.db.calendar.writtenBy(kv.ModRevision))
+			}
+			return err
+		}
 		group.Go(func() error { return w.scanRange(ctx, from, to, add) })
 	}
 	if err := group.Wait(); err != nil {
@@ -68,7 +75,7 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	// The actors' keys come before all others.
 	x := &parts[len(splits)]
 	for _, part := range parts[:len(splits)] {
-		x.loaded = append(x.loaded, part.loaded...)
+		x.loaded, x.WrittenBy = append(x.loaded, part.loaded...), append(x.WrittenBy, part.WrittenBy...)
 	}
 	x.Actors = make([]placement.Record, len(x.loaded))
 	for i, r := range x.loaded {

@@ -37,6 +37,13 @@ func (log epochLog) note(v placement.View) {
 	}
 }
 
+// inherit takes a record that an earlier leader had written by some time. An actor that rests has no uptime to date its losses.
+func (log epochLog) inherit(r placement.Record, by time.Time) {
+	if (r.Phase == placement.Suspended || r.Phase == placement.Exited) && r.Reached.Epoch != 0 {
+		log.of(r.ID).sightings = []sighting{{r.Reached.Epoch + 1, by}}
+	}
+}
+
 func (log epochLog) of(id string) *actorEpochs {
 	if log[id] == nil {
 		log[id] = &actorEpochs{}

@@ -125,10 +125,12 @@ func (tx Tx) NoteEnd(id string, kind feed.Kind, by string, last *heads.Meter) {
 // NoteDrain is Note for a drain, whose notes can reach the index without its mark. The feed leaves out those that the same call repeats.
 func (tx Tx) NoteDrain(id, by, call string) { tx.note(id, feed.Drain, by, feed.Note{Call: call}) }
 
+// note begins an actor's records at its launch. Until then the next leader would give its ID up, and a repetition get another.
 func (tx Tx) note(id string, kind feed.Kind, by string, note feed.Note) {
-	if v, ok := tx.Actor(id); ok && v.State != placement.StateRemoving {
+	launches := kind == feed.Create || kind == feed.Fork
+	if v, ok := tx.Actor(id); ok && v.State != placement.StateRemoving && launches == (v.Phase == placement.Creating) {
 		note.Event = eventOf(v, kind)
-		if note.By = by; v.Phase == placement.Creating {
+		if note.By = by; launches {
 			tx.t.notes.seen[id] = notedState{state: feed.Pending}
 		}
 		tx.t.notes.payLocked(v)

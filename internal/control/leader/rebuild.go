@@ -28,6 +28,10 @@ func (r reconciler) completeIndex() {
 // rebuild makes a record for each head in the store.
 func (r reconciler) rebuild() {
 	err := retry.Do(r.t.ctx, 200*time.Millisecond, 200*time.Millisecond, func() error {
+		if err := r.t.restoreHolds(); err != nil {
+			slog.Warn("cannot read the cordons in the store", "error", err)
+			return err
+		}
 		for id, err := range r.t.config.Repo.Heads.IDs(r.t.ctx) {
 			if err != nil {
 				slog.Warn("cannot list the actors in the store", "error", err)

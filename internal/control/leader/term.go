@@ -84,6 +84,7 @@ type Term struct {
 	serial    *index.Serial
 	checks    *checker
 	notes     *noter
+	holds     holdsCopy
 	launching sync.Mutex
 
 	mu    sync.Mutex // Guards the rest.
@@ -128,8 +129,9 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
 	t.notes = newNoter(t, x)
-	for _, r := range x.Actors {
+	for i, r := range x.Actors {
 		t.lifetimes.note(r)
+		t.epochs.inherit(r, x.WrittenBy[i])
 	}
 	if config.Vouched != 0 {
 		t.serial.Witness(config.Vouched)
@@ -165,6 +167,7 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go dispatcher{t}.tellFollowers()
 	go reaper{t}.run()
 	go t.notes.compareAll()
+	go t.keepHolds()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
 	go t.Keys.maintain()

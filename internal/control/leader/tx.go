@@ -170,8 +170,8 @@ func (tx Tx) Suspend(id string, why spec.Rest) *placement.Request {
 func (tx Tx) Resume(id string) { tx.t.sched.Resume(id) }
 
 // Rollback takes an actor back to a generation. Wish names that in its head.
-func (tx Tx) Rollback(id string, generation, wish uint64) *placement.Request {
-	return tx.t.sched.RollbackAs(id, generation, wish)
+func (tx Tx) Rollback(id string, generation, wish uint64, force bool) *placement.Request {
+	return tx.t.sched.RollbackAs(id, generation, wish, !force)
 }
 
 // Restart starts a program afresh on an actor's files. Wish names that in its head.

@@ -143,6 +143,12 @@ func Settled(v placement.View) (bool, error) {
 	return false, nil
 }
 
+// Fulfilled is [Settled] for a call that has asked for the actor to run. A halt only puts that off.
+func Fulfilled(v placement.View) (bool, error) {
+	done, err := Settled(v)
+	return done && (v.State != placement.StateSuspended || v.Phase == placement.Suspended), err
+}
+
 // Request begins a request once the actor has no other, and waits for its end.
 // A nil request from begin has nothing to wait for.
 func (t *Term) Request(ctx context.Context, id string, begin func(Tx, placement.View) (*placement.Request, error)) error {

@@ -39,6 +39,8 @@ type Record struct {
 	Rollback uint64 `json:"rollback,omitempty"`
 	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
 	RollbackID uint64 `json:"rollback_id,omitempty"`
+	// IfSaved says that the rollback is called off unless the instance can be saved. An older leader makes it all the same.
+	IfSaved bool `json:"if_saved,omitempty"`
 	// Restart, if set, is made in the place of that rollback.
 	Restart *spec.Restart `json:"restart,omitempty"`
 	// RestartedIn, if not 0, says that the restart of RollbackID has reached the head, and is the first epoch after it.

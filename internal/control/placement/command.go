@@ -373,6 +373,9 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		}
 	case c.Kind == Stop && a.Restart != nil && c.RollbackID == a.RollbackID:
 		s.callOff(a, r)
+	case c.Kind == Stop && a.Rollback != 0 && c.RollbackID == a.RollbackID:
+		r.Error = "it runs on, as only a forced rollback may drop a state that cannot be kept: " + r.Error
+		s.callOff(a, r)
 	case c.Kind == Stop && (r.TargetAway || r.TargetFailed && c.target.node.draining()) && s.awaitsRestart(a.request):
 		a.avoid(c.target.node)
 		limit = time.Second

@@ -134,8 +134,8 @@ func (s *Scheduler) steer(a *actor) {
 		s.noteStop(a, t, a.epoch)
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
-	case a.Restart != nil && !s.halted: // Unlike a rollback, it needs the last files.
-		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, OrExit: true, worker: t})
+	case a.Rollback != 0 && !a.rollsBack() && !s.halted: // A restart needs only the last files.
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, OrExit: a.Restart != nil, worker: t})
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, OrExit: a.Rollback != 0, worker: t})
 	case s.wantsRest(a):

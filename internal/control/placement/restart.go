@@ -16,14 +16,15 @@ import (
 //  3. The actor is started. If its program cannot be run after all, Record.Undoing is set.
 //  4. One swap takes the way back. The actor rests if the head then says so, and Undoing goes.
 
-// Rollback stops an actor and commits a kept generation again, which then runs.
+// Rollback stops an actor, even unsaved, and commits a kept generation again, which then runs.
 func (s *Scheduler) Rollback(id string, generation uint64) *Request {
-	return s.RollbackAs(id, generation, max(s.actors[id].RollbackID+1, uint64(s.now)))
+	return s.RollbackAs(id, generation, max(s.actors[id].RollbackID+1, uint64(s.now)), false)
 }
 
-// RollbackAs is Rollback with a given [Record.RollbackID].
-func (s *Scheduler) RollbackAs(id string, generation, wish uint64) *Request {
+// RollbackAs is Rollback with a given [Record.RollbackID] and [Record.IfSaved].
+func (s *Scheduler) RollbackAs(id string, generation, wish uint64, ifSaved bool) *Request {
 	a := s.actors[id]
+	a.IfSaved = ifSaved
 	return s.commitAgain(a, &Request{kind: rollback, rests: a.rests(), rest: a.Rest()}, generation, wish, nil)
 }
 
@@ -37,8 +38,8 @@ func (s *Scheduler) Restart(id string, args []string, wish uint64) {
 // rests reports whether an actor is suspended, or certain to be.
 func (a *actor) rests() bool { return a.Phase == Suspended || a.Phase == Suspending && !a.IfIdle }
 
-// rollsBack reports whether a user has asked for an actor's newest work to be dropped.
-func (a *actor) rollsBack() bool { return a.Rollback != 0 && a.Restart == nil }
+// rollsBack reports whether a user has asked for an actor's newest work to be dropped, saved or not.
+func (a *actor) rollsBack() bool { return a.Rollback != 0 && a.Restart == nil && !a.IfSaved }
 
 func (s *Scheduler) commitAgain(a *actor, r *Request, generation, wish uint64, restart *spec.Restart) *Request {
 	a.Rollback, a.RollbackID, a.Restart, a.Phase, a.IfIdle = generation, wish, restart, Running, false

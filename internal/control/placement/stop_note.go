@@ -52,7 +52,7 @@ func (s *Scheduler) noteStop(a *actor, t *tenure, epoch uint64) {
 // wantsStopNote reports whether an actor is to stop on a worker even if that takes no command, and whether even unsaved.
 func (s *Scheduler) wantsNoteStop(a *actor, n *node) (wished, force bool) {
 	force = s.wantsForce(a, n)
-	return force || a.Restart != nil || a.Phase != Running && !a.IfIdle || n.shunned && a.hiddenOn(n), force
+	return force || a.Rollback != 0 || a.Phase != Running && !a.IfIdle || n.shunned && a.hiddenOn(n), force
 }
 
 // withdrawStop takes back a StopNote whose wish is gone, and reports whether there was one.

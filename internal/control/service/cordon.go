@@ -66,7 +66,7 @@ func (svc drainService) cordon(ctx context.Context, try *request.Attempt, names,
 			tx.Line(name)
 		}
 	})
-	return cmp.Or(svc.term.Sync(ctx), err)
+	return cmp.Or(svc.term.SyncHolds(ctx), err)
 }
 
 // Uncordon implements the API.

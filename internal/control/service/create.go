@@ -191,7 +191,12 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 			return nil, svc.undo(ctx, id, fmt.Errorf("create %s: %w", actor.Name, err))
 		}
 	}
+	kind := feed.Create
+	if c.parent != "" {
+		kind = feed.Fork
+	}
 	svc.term.Update(func(tx leader.Tx) {
+		tx.Note(id, kind, caller.Name(ctx))
 		try.MarkLocked(ledger.Mark{Actor: id})
 		if c.suspended {
 			tx.LaunchSuspended(id)
@@ -217,7 +222,7 @@ func (svc createService) awaitStart(ctx context.Context, id string) (*v1.Actor, 
 		case giveUp:
 			return true, rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %s", v.Spec.Name, v.Reason)
 		}
-		return leader.Settled(v)
+		return leader.Fulfilled(v)
 	})
 	if giveUp {
 		err = svc.undo(ctx, id, err)
@@ -237,10 +242,6 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 	if err != nil {
 		return "", false, err
 	}
-	kind := feed.Create
-	if parent != "" {
-		kind = feed.Fork
-	}
 	for began := time.Now(); ; {
 		var wait time.Duration
 		var overQuota error
@@ -254,7 +255,6 @@ func (svc createService) reserve(ctx context.Context, r placement.Record, parent
 			overQuota = admitActor(tx.State, limit, r.Spec)
 			if wait, err = tx.Room(r.FirstNode); overQuota == nil && err == nil {
 				r.ID = tx.Create(r, parent)
-				tx.Note(r.ID, kind, caller.Name(ctx))
 			}
 		})
 		same := r.RequestID != "" && cmp.Or(other.RequestID, other.Spec.RequestID) == r.RequestID

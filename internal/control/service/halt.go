@@ -19,6 +19,8 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
+var errHalted = rpc.Errorf(connect.CodeFailedPrecondition, "the cluster is halted: bring it up first")
+
 // A haltService stops and starts all actors at once.
 type haltService struct {
 	term      *leader.Term
@@ -93,7 +95,7 @@ func (svc haltService) halt(ctx context.Context, try *request.Attempt, on bool, 
 		try.MarkLocked(ledger.Mark{})
 		ids = tx.Halt(on)
 	})
-	if err != nil {
+	if err = cmp.Or(err, svc.term.SyncHolds(ctx)); err != nil {
 		return nil, err
 	}
 	problems, deadline := map[string]string{}, time.Now().Add(patience)

@@ -73,7 +73,7 @@ func (svc lifecycleService) change(ctx context.Context, id string, try *request.
 		return nil, err
 	}
 	v, err := svc.term.Watch(ctx, id, func(v placement.View) (bool, error) {
-		done, err := leader.Settled(v)
+		done, err := leader.Fulfilled(v)
 		// A new leader knows of a suspension under way only by this phase.
 		return done && (try.Earlier == nil || v.Phase != placement.Suspending), err
 	})
@@ -193,6 +193,8 @@ func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.
 				return nil, nil
 			} else if v.Phase == placement.Exited {
 				return nil, request.AtRest(v.Spec.Name, v.State)
+			} else if tx.Halted() {
+				return nil, errHalted
 			}
 			if v.Phase != placement.Running {
 				tx.Note(v.ID, feed.Resume, caller.Name(ctx))

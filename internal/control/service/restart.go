@@ -85,7 +85,7 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string)
 	}
 	return r.term.Request(ctx, r.id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 		if tx.Halted() {
-			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the cluster is halted: bring it up first")
+			return nil, errHalted
 		}
 		if len(args) == 0 {
 			args = v.Spec.Args
@@ -101,9 +101,8 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string)
 func (r restart) await(ctx context.Context) (v placement.View, h heads.Head, err error) {
 	for err == nil {
 		v, err = r.term.Watch(ctx, r.id, func(v placement.View) (bool, error) {
-			done, err := leader.Settled(v)
-			halted := v.State == placement.StateSuspended && v.Phase != placement.Suspended
-			return (done && !halted || v.BadCommand) && v.Restart == nil && !v.Undoing, err
+			done, err := leader.Fulfilled(v)
+			return (done || v.BadCommand) && v.Restart == nil && !v.Undoing, err
 		})
 		if err == nil {
 			h, err = r.term.Heads.Get(ctx, r.id)

@@ -25,55 +25,72 @@ import (
 
 // Rollback implements the API.
 func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
-	name, generation := req.Msg.Name, req.Msg.Generation
 	return once(ctx, svc.term, req.Msg, func(try *request.Attempt) (*v1.RollbackResponse, error) {
-		if try.Earlier != nil {
-			a, err := svc.endRollback(ctx, try)
-			return &v1.RollbackResponse{Actor: a}, err
-		}
-		wish := try.Number()
-		h, err := svc.term.Heads.Named(ctx, name)
-		if _, granted := h.Wish(wish); granted { // The call's mark was lost with the index.
-			try.Earlier = &ledger.Mark{Actor: h.ID}
-			a, err := svc.endRollback(ctx, try)
-			return &v1.RollbackResponse{Actor: a}, err
-		}
-		if err == nil {
-			err = cmp.Or(checkKept(name, h, generation), checkAlive(svc.term, h.ID), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
-		}
-		if err != nil {
-			return nil, err
-		}
-		// Stopping the actor commits once more, which would retire old generations.
-		prepare, cancel := context.WithTimeout(ctx, storeTimeout)
-		defer cancel()
-		id := h.ID
-		h, target, err := svc.repo.Heads.PrepareRollback(prepare, id, generation)
-		if err != nil {
-			return nil, blameGeneration(ctx, svc.term, id, name, generation, err)
-		}
-		a, err := svc.change(ctx, h.ID, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
-			tx.Note(v.ID, feed.Rollback, caller.Name(ctx))
-			try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
-			return tx.Rollback(v.ID, generation, wish), nil
-		})
-		if err == nil {
-			svc.releaseIfOverQuota(ctx, h)
+		a, err := svc.rollback(ctx, try, req.Msg)
+		if err == nil && req.Msg.Force {
+			svc.releaseIfOverQuota(ctx, a.Id, spec.Tenant(req.Msg.Name))
 		}
 		return &v1.RollbackResponse{Actor: a}, err
 	})
 }
 
-// releaseIfOverQuota lets a rollback take a tenant back below its quota, against which the states that rollbacks leave count.
-func (svc lifecycleService) releaseIfOverQuota(ctx context.Context, h heads.Head) {
+func (svc lifecycleService) rollback(ctx context.Context, try *request.Attempt, req *v1.RollbackRequest) (*v1.Actor, error) {
+	name, generation := req.Name, req.Generation
+	if try.Earlier != nil {
+		return svc.endRollback(ctx, try)
+	}
+	wish := try.Number()
+	h, err := svc.term.Heads.Named(ctx, name)
+	if _, granted := h.Wish(wish); granted { // The call's mark was lost with the index.
+		try.Earlier = &ledger.Mark{Actor: h.ID}
+		return svc.endRollback(ctx, try)
+	}
+	if err == nil {
+		err = cmp.Or(checkKept(name, h, generation), checkAlive(svc.term, h.ID), checkGenerationFits(ctx, svc.repo, h, generation, h.Spec.Memory))
+	}
+	if err == nil && !req.Force {
+		err = svc.checkRoomToKeep(ctx, name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Stopping the actor commits once more, which would retire old generations.
+	prepare, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	id := h.ID
+	h, target, err := svc.repo.Heads.PrepareRollback(prepare, id, generation)
+	if err != nil {
+		return nil, blameGeneration(ctx, svc.term, id, name, generation, err)
+	}
+	return svc.change(ctx, h.ID, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
+		if tx.Halted() {
+			return nil, errHalted
+		}
+		tx.Note(v.ID, feed.Rollback, caller.Name(ctx))
+		try.MarkLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
+		return tx.Rollback(v.ID, generation, wish, req.Force), nil
+	})
+}
+
+// checkRoomToKeep refuses a rollback whose tenant may keep nothing more in the store.
+func (svc lifecycleService) checkRoomToKeep(ctx context.Context, name string) error {
+	room, err := svc.quotas.roomOf(ctx, spec.Tenant(name))
+	if err == nil && room < 0 {
+		return rpc.Errorf(connect.CodeResourceExhausted, "the present state of %s cannot be kept, as its tenant is beyond the quota for stored data: remove something, or force the rollback", name)
+	}
+	return err
+}
+
+// releaseIfOverQuota lets a forced rollback take a tenant back below its quota, against which the states that rollbacks leave count.
+func (svc lifecycleService) releaseIfOverQuota(ctx context.Context, id, tenant string) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	room, err := svc.quotas.roomOf(ctx, spec.Tenant(h.Spec.Name))
+	room, err := svc.quotas.roomOf(ctx, tenant)
 	if err == nil && room < 0 {
-		err = svc.repo.Heads.ReleaseLeft(ctx, h.ID)
+		err = svc.repo.Heads.ReleaseLeft(ctx, id)
 	}
 	if err != nil { // The rollback stands.
-		slog.Warn("cannot compare what a rollback has left with its tenant's quota", "actor", h.ID, "error", err)
+		slog.Warn("cannot compare what a rollback has left with its tenant's quota", "actor", id, "error", err)
 	}
 }
 
