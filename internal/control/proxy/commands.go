@@ -24,23 +24,23 @@ type commands struct{ *Proxy }
 // holdAfter is how long a reader may hold up a command's output in all, before the controller stands in for it at the actor's next workers.
 const holdAfter = time.Second
 
-func (c commands) client(address string) api.CommandServiceClient {
-	return api.NewCommandServiceClient(c.config.Workers, "https://"+address)
+func (c commands) client(to route) api.CommandServiceClient {
+	return api.NewCommandServiceClient(to.through(c.config.Workers), "https://"+to.address)
 }
 
 // relayCommand makes a unary call of the actor's worker. Prepare, if not nil, goes before each attempt.
 func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, requestID string, req *Req, method commandMethod[Req, Res],
-	prepare func(address string) error,
+	prepare func(to route) error,
 ) (*connect.Response[Res], error) {
 	var msg *Res
 	actor := *name
-	err := c.atWorker(ctx, name, func(address string) error {
+	err := c.atWorker(ctx, name, func(to route) error {
 		if prepare != nil {
-			if err := prepare(address); err != nil {
+			if err := prepare(to); err != nil {
 				return err
 			}
 		}
-		res, err := method(c.client(address), ctx, connect.NewRequest(req))
+		res, err := method(c.client(to), ctx, connect.NewRequest(req))
 		if err == nil {
 			msg = res.Msg
 		}
@@ -66,12 +66,12 @@ func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.Comma
 	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
 	attempt := rpc.Attempt(req.Header())
 	asked := attempt > 1 || attempt == 0 && waited >= servedAfter
-	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(address string) error {
+	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(to route) error {
 		asked = true
-		if err := c.pin(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started); err != nil {
+		if err := c.pin(ctx, to, req.Msg.Name, req.Msg.Id, &req.Msg.Started); err != nil {
 			return err
 		}
-		res, err := c.client(address).WaitCommand(ctx, connect.NewRequest(req.Msg))
+		res, err := c.client(to).WaitCommand(ctx, connect.NewRequest(req.Msg))
 		if err == nil {
 			msg = res.Msg
 		}
@@ -82,11 +82,11 @@ func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.Comma
 
 // pin makes a request that lacks started mean the command that has its ID now, and no other that a restore may bring back.
 // An earlier attempt may have meant another if work was undone since the call began. A repetition then means none.
-func (c commands) pin(ctx context.Context, address, actor, id string, started **timestamppb.Timestamp) error {
+func (c commands) pin(ctx context.Context, to route, actor, id string, started **timestamppb.Timestamp) error {
 	if *started != nil {
 		return nil
 	}
-	list, err := c.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: actor}))
+	list, err := c.client(to).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: actor}))
 	if err != nil {
 		return err
 	}
@@ -106,11 +106,11 @@ func (c commands) pin(ctx context.Context, address, actor, id string, started **
 }
 
 // pinRepetition is pin for a call whose first attempt needs none.
-func (c commands) pinRepetition(ctx context.Context, address, actor, id string, started **timestamppb.Timestamp) error {
+func (c commands) pinRepetition(ctx context.Context, to route, actor, id string, started **timestamppb.Timestamp) error {
 	if request.StartOf(ctx).Attempt <= 1 {
 		return nil
 	}
-	return c.pin(ctx, address, actor, id, started)
+	return c.pin(ctx, to, actor, id, started)
 }
 
 // anchorBy anchors a request that names a command by its start, and starts none.
@@ -139,7 +139,7 @@ func (c commands) hold(ctx context.Context, where *v1.LocateRequest, id string) 
 			err = timers.Sleep(ctx, restPoll)
 		default:
 			_, err = p.attempt(ctx, func() error {
-				_, err := c.client(at.Address).HoldCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: at.Id, Id: id}))
+				_, err := c.client(route{address: at.Address}).HoldCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: at.Id, Id: id}))
 				return err
 			})
 		}
@@ -165,16 +165,16 @@ func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.List
 func (c commands) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	req.Msg.RequestId = cmp.Or(req.Msg.RequestId, rand.Text()) // The relay repeats calls too.
 	anchorBy(ctx, req.Msg.Started)
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.SignalCommand, func(address string) error {
-		return c.pinRepetition(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.SignalCommand, func(to route) error {
+		return c.pinRepetition(ctx, to, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
 	})
 }
 
 // RemoveCommand implements the API.
 func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
 	anchorBy(ctx, req.Msg.Started)
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.RemoveCommand, func(address string) error {
-		return c.pinRepetition(ctx, address, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg.RequestId, req.Msg, api.CommandServiceClient.RemoveCommand, func(to route) error {
+		return c.pinRepetition(ctx, to, req.Msg.Name, req.Msg.Id, &req.Msg.Started)
 	})
 }
 
@@ -211,14 +211,14 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 		}
 	})
 	underWay := func() bool { return patient(attached || attach.Cursor != "") }
-	return c.throughSuspensions(ctx, &attach.Name, underWay, func(address string) (err error) {
+	return c.throughSuspensions(ctx, &attach.Name, underWay, func(to route) (err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
 		if _, doubtful := request.BindingOf(ctx).Actor(); doubtful && start != nil { // This may be another actor than the one that started it.
 			attach.Started, start = cmp.Or(attach.Started, start.Started), nil
 		} else if start == nil {
-			if err := c.pinRepetition(ctx, address, attach.Name, attach.Id, &attach.Started); err != nil {
+			if err := c.pinRepetition(ctx, to, attach.Name, attach.Id, &attach.Started); err != nil {
 				return err
 			}
 		}
@@ -228,9 +228,9 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 			if start.Started = cmp.Or(attach.Started, start.Started); changes {
 				call.Header().Set(wire.RolledBack, "refuse")
 			}
-			events, err = c.client(address).RunCommand(ctx, call)
+			events, err = c.client(to).RunCommand(ctx, call)
 		} else {
-			events, err = c.client(address).AttachCommand(ctx, connect.NewRequest(attach))
+			events, err = c.client(to).AttachCommand(ctx, connect.NewRequest(attach))
 		}
 		if err != nil {
 			return err

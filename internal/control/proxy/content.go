@@ -193,8 +193,8 @@ func (s *fileCall) feed(ctx context.Context, name string, body io.Reader, durabl
 	buf := make([]byte, writeChunk)
 	write := &v1.WriteCommandRequest{Id: s.start.Id, Offset: new(uint64)}
 	taken := true // The command has all of write.
-	err = s.atWorker(ctx, &name, func(address string) error {
-		worker := s.client(address)
+	err = s.atWorker(ctx, &name, func(to route) error {
+		worker := s.client(to)
 		// A failover may open the input again, so the last write is repeated together with the wait.
 		for write.Name = name; ; {
 			if taken && !write.CloseStdin {

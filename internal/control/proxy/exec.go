@@ -39,13 +39,13 @@ func (s *Proxy) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReques
 	// A caller that is behind learns late of a move.
 	stall := timers.NewStall(holdAfter, func() { commands{s}.keepHolding(ctx, name, start.Session) })
 	var ending error
-	try := func(address string) error {
+	try := func(to route) error {
 		if len(start.Args) == 0 {
-			if err := (commands{s}).pinRepetition(ctx, address, start.Name, start.Session, &start.Started); err != nil {
+			if err := (commands{s}).pinRepetition(ctx, to, start.Name, start.Session, &start.Started); err != nil {
 				return err
 			}
 		}
-		attached, err := relayExec(ctx, s.worker(address), call, first, user, stall)
+		attached, err := relayExec(ctx, s.worker(to), call, first, user, stall)
 		if !attached {
 			return err
 		}

@@ -135,9 +135,9 @@ func (s *fileCall) runOnSaved(ctx context.Context, name string, out func([]byte)
 	s.complaint = nil
 	rest := s.resume(out)
 	var broken error // After the first output it cannot be repeated.
-	err := s.atFiles(ctx, start, func(address string) error {
+	err := s.atFiles(ctx, start, func(to route) error {
 		ctx, cancel := context.WithCancel(ctx)
-		stream := s.worker(address).Exec(ctx)
+		stream := s.worker(to).Exec(ctx)
 		defer func() { cancel(); _ = stream.CloseRequest(); _ = stream.CloseResponse() }()
 		_ = stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: start}}) // If it fails, Receive says why.
 		rpc.EndWith(ctx, stream)
@@ -199,14 +199,14 @@ func (s *fileCall) free(name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), request.Patience)
 	defer cancel()
 	req := &v1.CommandRequest{Name: name, Id: s.start.Id}
-	_ = s.atWorker(ctx, &req.Name, func(address string) error { // Otherwise it is dropped when old.
+	_ = s.atWorker(ctx, &req.Name, func(to route) error { // Otherwise it is dropped when old.
 		if s.changes {
-			list, err := s.client(address).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: req.Name}))
+			list, err := s.client(to).ListCommands(ctx, connect.NewRequest(&v1.ListCommandsRequest{Name: req.Name}))
 			if err != nil || !slices.ContainsFunc(list.Msg.Commands, func(c *v1.Command) bool { return c.Id == req.Id && c.ExitCode != nil }) {
 				return err
 			}
 		}
-		_, err := s.client(address).RemoveCommand(ctx, connect.NewRequest(req))
+		_, err := s.client(to).RemoveCommand(ctx, connect.NewRequest(req))
 		return err
 	})
 }

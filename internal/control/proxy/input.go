@@ -91,11 +91,11 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 	name, requestID := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
 	w, res := newWrite(req), &v1.WriteCommandResponse{}
 	anchorBy(ctx, w.Started)
-	err := c.atWorker(ctx, &w.Name, func(address string) error {
-		if err := c.pinRepetition(ctx, address, w.Name, w.Id, &w.Started); err != nil {
+	err := c.atWorker(ctx, &w.Name, func(to route) error {
+		if err := c.pinRepetition(ctx, to, w.Name, w.Id, &w.Started); err != nil {
 			return err
 		}
-		reply, err := c.client(address).WriteCommand(ctx, w.request())
+		reply, err := c.client(to).WriteCommand(ctx, w.request())
 		if err != nil {
 			return w.failed(err)
 		}

@@ -50,6 +50,6 @@ func (s *Proxy) Files() api.FileServiceHandler { return files{commands{s}} }
 // Content returns the handler of [rpc.ContentPath].
 func (s *Proxy) Content() http.Handler { return http.HandlerFunc(files{commands{s}}.serveContent) }
 
-func (s *Proxy) worker(address string) api.WorkerServiceClient {
-	return api.NewWorkerServiceClient(s.config.Workers, "https://"+address)
+func (s *Proxy) worker(to route) api.WorkerServiceClient {
+	return api.NewWorkerServiceClient(to.through(s.config.Workers), "https://"+to.address)
 }

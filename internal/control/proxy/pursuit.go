@@ -38,8 +38,8 @@ type pursuit struct {
 func (p *pursuit) attempt(ctx context.Context, try func() error) (over bool, _ error) {
 	began := time.Now()
 	err := try()
-	if err == nil {
-		return true, nil
+	if err == nil || isOvertaken(err) {
+		return true, err
 	}
 	timeout, ok := errors.AsType[net.Error](err)
 	served := p.lasting && time.Since(began) > servedAfter && (!ok || !timeout.Timeout())
@@ -59,15 +59,15 @@ func (p *pursuit) attempt(ctx context.Context, try func() error) (over bool, _ e
 	return err != nil, err
 }
 
-// atWorker calls try with the address of an actor's worker, again whenever the actor
+// atWorker calls try with the route to an actor's worker, again whenever the actor
 // has left it. It replaces the actor's name with its ID.
-func (s *Proxy) atWorker(ctx context.Context, name *string, try func(address string) error) error {
+func (s *Proxy) atWorker(ctx context.Context, name *string, try func(to route) error) error {
 	return s.throughSuspensions(ctx, name, func() bool { return false }, try)
 }
 
 // throughSuspensions is atWorker, but waits for a suspended actor to be resumed if underWay says so.
-func (s *Proxy) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(address string) error) error {
-	p := pursuit{proxy: s, lasting: true}
+func (s *Proxy) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(to route) error) error {
+	p, to := pursuit{proxy: s, lasting: true}, route{}
 	for where := (&v1.LocateRequest{Name: *name}); ; {
 		where.Impatient = where.Id == "" && !underWay()
 		where.Attached = underWay() && (where.Id != "" || request.StartOf(ctx).Attempt > 1)
@@ -76,8 +76,8 @@ func (s *Proxy) throughSuspensions(ctx context.Context, name *string, underWay f
 		switch rest := at.GetRest(); {
 		case err != nil:
 		case rest == "":
-			*name = at.Id
-			over, err = p.attempt(ctx, func() error { return try(at.Address) })
+			*name, to = at.Id, route{at.Address, cmp.Or(to.epoch, at.Epoch)}
+			over, err = p.attempt(ctx, func() error { return try(to) })
 		case rest == request.Suspended && underWay():
 			err = timers.Sleep(ctx, restPoll)
 		default:
@@ -105,7 +105,7 @@ func (s *Proxy) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateRe
 }
 
 // atFiles is atWorker for a command that an actor's saved files will do for, if it does not run.
-func (s *Proxy) atFiles(ctx context.Context, start *v1.ExecStart, try func(address string) error) error {
+func (s *Proxy) atFiles(ctx context.Context, start *v1.ExecStart, try func(to route) error) error {
 	p := pursuit{proxy: s}
 	for where := (&v1.LocateRequest{Name: start.Name, Pending: true, Reader: true}); ; {
 		where.Impatient = where.Id == ""
@@ -114,7 +114,7 @@ func (s *Proxy) atFiles(ctx context.Context, start *v1.ExecStart, try func(addre
 			return err
 		}
 		start.Name, start.SavedFiles = at.Id, at.Reader != ""
-		if over, err := p.attempt(ctx, func() error { return try(cmp.Or(at.Reader, at.Address)) }); over {
+		if over, err := p.attempt(ctx, func() error { return try(route{address: cmp.Or(at.Reader, at.Address)}) }); over {
 			return err
 		}
 	}

@@ -35,11 +35,11 @@ func mayHaveServed(requestID string, err error) bool {
 func savedAnswer[Req, Res any](ctx context.Context, c commands, name string, id *string, req *Req, method commandMethod[Req, Res], refusal error) (res *Res, _ error) {
 	actor, outcome := &v1.ExecStart{Name: name}, refusal
 	began := time.Now()
-	err := c.atFiles(ctx, actor, func(address string) error {
+	err := c.atFiles(ctx, actor, func(to route) error {
 		*id = actor.Name
 		call := connect.NewRequest(req)
 		call.Header().Set(wire.SavedAnswer, "yes")
-		reply, err := method(c.client(address), ctx, call)
+		reply, err := method(c.client(to), ctx, call)
 		answer, _ := errors.AsType[*connect.Error](err)
 		switch {
 		case err == nil:

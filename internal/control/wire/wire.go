@@ -28,6 +28,10 @@ const Age = "Stet-Age"
 // It stands in for that as to where an Exec's output begins, and in a WriteCommand with an offset.
 const Call = "Stet-Call"
 
+// FoundIn names the header with the epoch in which a controller first found a call's actor, or 0. A worker makes no change for
+// the call if a rollback has come since, and sets the same key in the metadata of that refusal.
+const FoundIn = "Stet-Found-In"
+
 // RolledBack names the header that bars a worker from starting a RunCommand's command again if a rollback has undone it, and the metadata of that refusal.
 const RolledBack = "Stet-Rolled-Back"
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -96,6 +97,23 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 func (r *running) rolledBack(since uint64) bool {
 	losses := r.losses.Load()
 	return losses == nil || wire.RolledBackSince(*losses, since)
+}
+
+// checkTimely refuses a change that a controller had begun to pass on before the actor's last rollback or restart.
+// That has made the actor forget whether the request was served.
+func (w commandService) checkTimely(actor string, header http.Header) error {
+	found, _ := strconv.ParseUint(header.Get(wire.FoundIn), 10, 64) // An older controller does not say.
+	r := w.find(actor)
+	if found == 0 {
+		return nil
+	} else if r == nil || r.epoch > found && r.losses.Load() == nil {
+		return errGone
+	} else if r.epoch <= found || !r.rolledBack(found) {
+		return nil
+	}
+	refusal := connect.NewError(connect.CodeUnavailable, errors.New("the actor was rolled back or restarted while the call was on its way: repeat it"))
+	refusal.Meta().Set(wire.FoundIn, strconv.FormatUint(found, 10))
+	return refusal
 }
 
 // read is [command.Command.Read] for a cursor that a caller has brought.
@@ -200,6 +218,9 @@ func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v
 	if wantsSavedAnswer(req) {
 		return w.savedStart(ctx, req.Msg)
 	}
+	if err := w.checkTimely(req.Msg.Name, req.Header()); err != nil {
+		return nil, err
+	}
 	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, true, 0)
 	var started *v1.Command
 	if err == nil {
@@ -222,7 +243,12 @@ func (w commandService) RunCommand(ctx context.Context, req *connect.Request[v1.
 	}
 	var seen uint64
 	if req.Header().Get(wire.RolledBack) != "" {
-		seen = from.Epoch()
+		if seen = from.Epoch(); seen == 0 {
+			err = w.checkTimely(req.Msg.Name, req.Header())
+		}
+	}
+	if err != nil {
+		return err
 	}
 	r, c, err := w.find(req.Msg.Name).startCommand(req.Msg, false, seen)
 	if err != nil && r != nil {
@@ -316,6 +342,9 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	if wantsSavedAnswer(req) {
 		return w.savedWrite(ctx, m, req.Header().Get(wire.Fresh) != "")
 	}
+	if err := w.checkTimely(m.Name, req.Header()); err != nil {
+		return nil, err
+	}
 	r, c, err := w.findCommand(m.Name, m.Id, m.Started)
 	if err != nil {
 		return nil, err
@@ -363,6 +392,9 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 	if wantsSavedAnswer(req) {
 		return w.savedOnce(ctx, m.Name, m.Id, m.RequestId)
 	}
+	if err := w.checkTimely(m.Name, req.Header()); err != nil {
+		return nil, err
+	}
 	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, m.Started, func(_ *running, c *command.Command) error { return c.SignalFor(m.RequestId, unix.Signal(signal)) })
 	if err != nil {
 		return nil, err
@@ -374,6 +406,9 @@ func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[
 func (w commandService) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
 	if wantsSavedAnswer(req) {
 		return w.savedOnce(ctx, req.Msg.Name, req.Msg.Id, req.Msg.RequestId)
+	}
+	if err := w.checkTimely(req.Msg.Name, req.Header()); err != nil {
+		return nil, err
 	}
 	r, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, req.Msg.Started, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {

@@ -42,7 +42,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	a := &attachment{stream: stream, confirms: start.GetConfirms(), durable: start.GetDurable() && !start.GetSavedFiles(), done: make(chan struct{})}
 	if len(start.GetArgs()) == 0 {
 		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession(), start.GetStarted())
-	} else {
+	} else if err = w.checkTimely(start.Name, stream.RequestHeader()); err == nil {
 		r := w.find(start.Name)
 		if start.SavedFiles {
 			var end func()
