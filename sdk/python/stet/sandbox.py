@@ -32,6 +32,14 @@ def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, met
     return {name: value for name, value in settings.items() if value is not None}
 
 
+# A leader that has yet to be upgraded cannot stop a timeout. A pause then adds these seconds, which are 176 years, and the resumption takes them off.
+_SET_ASIDE, _LONGEST_SET_ASIDE = 5_555_555_555, 100_000_000
+
+
+def _lifetime(actor: Message) -> float:
+    return float(actor["spec"].get("lifetime", "0s").removesuffix("s"))
+
+
 class Sandbox:
     """A running program with its files, which outlives its host. Leaving a `with` block kills it.
 
@@ -205,19 +213,23 @@ class Sandbox:
                 return int(kept["generation"])
         raise NotFoundException("not_found", f"{self.sandbox_id} keeps no generation with the label {generation!r}")
 
-    def rollback(self, generation: int | str) -> None:
-        """Takes memory and files back to a kept generation, given by number or label."""
-        self._call("Rollback", generation=self._number(generation))
+    def rollback(self, generation: int | str, *, force: bool = False) -> None:
+        """Takes memory and files back to a kept generation, given by number or label. Without `force` it fails if the present state cannot be kept."""
+        self._call("Rollback", generation=self._number(generation), force=force)
 
     def pause(self) -> None:
         """Saves the sandbox and stops it, with its processes as they are. Its timeout stops, and counts anew from the resumption."""
         actor = self._call("Suspend", keep=True)["actor"]
         if actor["state"] == "suspended" and "expires" in actor:  # The leader has yet to be upgraded.
-            self.set_timeout(0)
+            timeout = _lifetime(actor)
+            if timeout < _LONGEST_SET_ASIDE:
+                self.set_timeout(_SET_ASIDE + timeout)
 
     def resume(self) -> None:
         """Returns once the sandbox runs."""
-        self._call("Resume")
+        timeout = _lifetime(self._call("Resume")["actor"]) - _SET_ASIDE
+        if 0 < timeout < _LONGEST_SET_ASIDE:
+            self.set_timeout(timeout)
 
     def fork(
         self,

@@ -100,9 +100,17 @@ interface Actor {
   generationUnknown?: boolean;
   urls?: Record<number, string>;
   origins?: Record<number, string>;
-  spec?: { labels?: Record<string, string> };
+  spec?: { labels?: Record<string, string>; lifetime?: string };
   created?: string;
   expires?: string;
+}
+
+// A leader that has yet to be upgraded cannot stop a timeout. A pause then adds 176 years, and the resumption takes them off.
+const setAsideMs = 5_555_555_555_000;
+const longestSetAsideMs = 100_000_000_000;
+
+function lifetimeMs(actor: Actor): number {
+  return Math.round(Number.parseFloat(actor.spec?.lifetime ?? "0s") * 1000);
 }
 
 /** The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep. */
@@ -309,24 +317,25 @@ export class Sandbox {
     return Number(kept.generation);
   }
 
-  /** Takes memory and files back to a kept generation, given by number or label. */
-  async rollback(generation: number | string, options?: NoOptions): Promise<void> {
-    checkOptions(options, {});
-    await this.call("Rollback", { generation: await this.numberOf(generation) });
+  /** Takes memory and files back to a kept generation, given by number or label. Without `force` it fails if the present state cannot be kept. */
+  async rollback(generation: number | string, options: { force?: boolean } = {}): Promise<void> {
+    checkOptions(options, { force: "boolean" });
+    await this.call("Rollback", { generation: await this.numberOf(generation), force: options.force });
   }
 
   /** Saves the sandbox and stops it, with its processes as they are. Its timeout stops, and counts anew from the resumption. */
   async pause(options?: NoOptions): Promise<void> {
     checkOptions(options, {});
     const { actor } = await this.call<{ actor: Actor }>("Suspend", { keep: true });
-    // A leader that has yet to be upgraded does not stop the timeout.
-    if (actor.state === "suspended" && actor.expires) await this.call("Update", { lifetime: "0s" });
+    const timeoutMs = lifetimeMs(actor);
+    if (actor.state === "suspended" && actor.expires && timeoutMs < longestSetAsideMs) await this.setTimeout(setAsideMs + timeoutMs);
   }
 
   /** Resolves once the sandbox runs. */
   async resume(options?: NoOptions): Promise<void> {
     checkOptions(options, {});
-    await this.call("Resume");
+    const timeoutMs = lifetimeMs((await this.call<{ actor: Actor }>("Resume")).actor) - setAsideMs;
+    if (timeoutMs > 0 && timeoutMs < longestSetAsideMs) await this.setTimeout(timeoutMs);
   }
 
   /** Starts a copy of the sandbox as it is now, or of a kept generation. */
