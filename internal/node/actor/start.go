@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
