@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -15,6 +16,15 @@ func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
 	c.Run("fault", "isolate", "worker-1", "--from", "store,worker") // It would otherwise reach the store through worker-2.
 	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "store") })
 	c.Run("exec", "a", "--", "touch", "stop")
-	c.Run("rollback", "a", "start")
+	patient := c.Command(t.Context(), "rollback", "a", "start")
+	must(t, patient.Start())
+	c.Eventually(func() error {
+		if !strings.Contains(c.Run("feed"), "rollback") {
+			return errors.New("the first rollback has not begun")
+		}
+		return nil
+	})
+	c.Run("rollback", "--force", "a", "start")
+	_ = patient.Wait() // It was refused, or forced along.
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 }

@@ -36,9 +36,10 @@ func TestAnActorLeavesAWorkerThatReachesOnlyTheStore(t *testing.T) {
 		wish func(*placement.Scheduler)
 		want placement.State
 	}{
-		"forced drain": {func(sc *placement.Scheduler) { sc.Cordon("w1", true); sc.Evict("w1", placement.ForceStop) }, placement.StateRunning},
-		"suspension":   {func(sc *placement.Scheduler) { sc.Suspend("a") }, placement.StateSuspended},
-		"rollback":     {func(sc *placement.Scheduler) { sc.Rollback("a", 1) }, placement.StateRunning},
+		"forced drain":      {func(sc *placement.Scheduler) { sc.Cordon("w1", true); sc.Evict("w1", placement.ForceStop) }, placement.StateRunning},
+		"suspension":        {func(sc *placement.Scheduler) { sc.Suspend("a") }, placement.StateSuspended},
+		"rollback if saved": {func(sc *placement.Scheduler) { sc.RollbackAs("a", 1, 7, true) }, placement.StateRunning},
+		"rollback":          {func(sc *placement.Scheduler) { sc.Rollback("a", 1) }, placement.StateRunning},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range *seeds / 5 {

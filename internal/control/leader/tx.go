@@ -174,6 +174,9 @@ func (tx Tx) Rollback(id string, generation, wish uint64, force bool) *placement
 	return tx.t.sched.RollbackAs(id, generation, wish, !force)
 }
 
+// ForceRollback forces one that is under way.
+func (tx Tx) ForceRollback(id string) { tx.t.sched.ForceRollback(id) }
+
 // Restart starts a program afresh on an actor's files. Wish names that in its head.
 func (tx Tx) Restart(id string, args []string, wish uint64) { tx.t.sched.Restart(id, args, wish) }
 

@@ -28,6 +28,20 @@ func (s *Scheduler) RollbackAs(id string, generation, wish uint64, ifSaved bool)
 	return s.commitAgain(a, &Request{kind: rollback, rests: a.rests(), rest: a.Rest()}, generation, wish, nil)
 }
 
+// ForceRollback has a rollback that is under way, if any, no longer wait for its instance to be saved.
+func (s *Scheduler) ForceRollback(id string) {
+	a := s.actors[id]
+	if a == nil || a.Rollback == 0 || a.Restart != nil || !a.IfSaved {
+		return
+	}
+	if a.command != nil && a.command.Kind == Stop {
+		s.abandon(a)
+	}
+	a.IfSaved, a.retryAt = false, 0
+	s.save(a)
+	s.touch(a)
+}
+
 // Restart saves and stops an actor, and has it run args without its processes. Wish becomes its [Record.RollbackID].
 // The head tells how that has ended, and [View.FailedRestart] why.
 func (s *Scheduler) Restart(id string, args []string, wish uint64) {

@@ -62,6 +62,9 @@ func (svc lifecycleService) rollback(ctx context.Context, try *request.Attempt, 
 	if err != nil {
 		return nil, blameGeneration(ctx, svc.term, id, name, generation, err)
 	}
+	if req.Force { // It would otherwise wait behind an earlier one that cannot save.
+		svc.term.Update(func(tx leader.Tx) { tx.ForceRollback(id) })
+	}
 	return svc.change(ctx, h.ID, try, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
 		if tx.Halted() {
 			return nil, errHalted
