@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,13 +21,32 @@ import (
 // A clientSocket is a connection that can send the first byte of its next write ahead. Goroutines may share it.
 type clientSocket struct {
 	*tunnel.Socket
+	// frames is set once it is known to carry HTTP/2, and cleartext if that is without TLS.
+	frames    atomic.Pointer[frameWriter]
+	begin     sync.Once
+	cleartext *frameWriter
 
 	mu sync.Mutex
 	// unanswered says that nothing has been written since the request, and ahead that the next byte has been.
 	unanswered, ahead bool
 }
 
+func socketOf(client net.Conn) *clientSocket {
+	if secure, ok := client.(*tls.Conn); ok {
+		client = secure.NetConn()
+	}
+	return client.(*clientSocket)
+}
+
 func (s *clientSocket) Write(p []byte) (int, error) {
+	s.begin.Do(func() {
+		if len(p) > 0 && p[0] == 0 { // Neither HTTP/1 nor TLS begins so.
+			s.cleartext = s.followFrames(s.Socket)
+		}
+	})
+	if s.cleartext != nil {
+		return s.cleartext.Write(p)
+	}
 	s.mu.Lock()
 	skipped := 0
 	if s.unanswered = false; s.ahead && len(p) > 0 {
@@ -65,11 +85,10 @@ func (g *gateway) watchClient(r *http.Request) (present, certain context.Context
 		return r.Context(), context.Background(), func() {}
 	}
 	const applicationData = 23 // the type of a TLS record
-	conn, first := clientOf(r).conn, byte('H')
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn, first = secure.NetConn(), applicationData
+	s, first := socketOf(clientOf(r).conn), byte('H')
+	if r.TLS != nil {
+		first = applicationData
 	}
-	s := conn.(*clientSocket)
 	s.mu.Lock()
 	s.unanswered = true
 	s.mu.Unlock()

@@ -29,6 +29,11 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	if public != nil {
+		if err := followFramesUnderTLS(server); err != nil {
+			return err
+		}
+	}
 	resetClients := trackClients(server)
 	g.share(server, fair.OpenFiles())
 	server.Handler = &e2bHosts{gateway: g, next: server.Handler, asking: make(chan struct{}, maxOpening)}

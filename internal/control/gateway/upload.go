@@ -17,7 +17,7 @@ import (
 const (
 	// endHold is how long the end of the reply is kept back for it. The client may be waiting for that.
 	endHold = time.Second
-	// streamHold is for HTTP/2, in which the end of the reply would end the upload too.
+	// streamHold is for a client of HTTP/2 that is in no two-way stream. Some stop sending at the end of the reply.
 	streamHold = 30 * time.Second
 	maxStall   = 10 * time.Minute
 )
@@ -109,6 +109,9 @@ func (x *exchange) editEarlyReply(res *http.Response) {
 		}
 	case x.r.ProtoMajor != 1:
 		res.Header.Del("Content-Length") // Curl's upload stalls once it has so many bytes.
+		if frames := socketOf(clientOf(x.r).conn).frames.Load(); frames != nil {
+			x.endStream = frames.follow(x.r.Context(), x.w)
+		}
 	case x.expects():
 		// The server adds "Connection: close" if it finds its own kind of body unread, and curl then stops sending.
 		x.r.Body = struct{ io.ReadCloser }{x.r.Body}
@@ -189,13 +192,19 @@ func bodiless(status int) bool {
 // awaitUpload reports whether it has ended the reply behind the server's back.
 func (x *exchange) awaitUpload() (ended bool) {
 	_ = http.NewResponseController(x.w).Flush() // If the client has left, the upload fails.
-	switch {
+	switch twoWay := x.stream != nil && x.r.ContentLength < 0; {
 	case x.upload.await(endHold):
 	case x.r.ProtoMajor == 1:
 		ended = x.endReply()
 		x.upload.await(maxStall)
-	case x.reply.StatusCode < http.StatusMultipleChoices:
-		x.upload.await(streamHold)
+	case x.reply.StatusCode >= http.StatusMultipleChoices:
+	case !twoWay && x.upload.await(streamHold):
+	case x.wanted():
+		if ended = x.endStream != nil && x.endStream(x.replied, x.reply.Trailer); ended {
+			x.upload.await(maxStall)
+		} else if twoWay {
+			x.upload.await(streamHold)
+		}
 	}
 	return ended
 }

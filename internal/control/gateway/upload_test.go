@@ -88,15 +88,17 @@ var uploaders = map[string]uploader{
 		return httputil.NewChunkedWriter(conn), func() error { _, err := fmt.Fprint(conn, "0\r\n\r\n"); return err }
 	},
 	"HTTP/2": func(t *testing.T, gateway *httptest.Server, _ int) (io.Writer, func() error) {
-		res, w := postByHTTP2(t, gateway)
+		res, w := postByHTTP2(t, gateway, -1)
 		return w, func() error { w.Close(); _, err := io.ReadAll(res.Body); return err }
 	},
 }
 
-func postByHTTP2(t *testing.T, gateway *httptest.Server) (*http.Response, io.WriteCloser) {
+func postByHTTP2(t *testing.T, gateway *httptest.Server, size int64) (*http.Response, io.WriteCloser) {
 	client := &http.Client{Transport: &http.Transport{Protocols: cleartextHTTP2(false)}}
 	body, w := io.Pipe()
-	res, err := client.Post(published.URL(gateway.URL), "", body)
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, published.URL(gateway.URL), body)
+	req.ContentLength = size
+	res, err := client.Do(req)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -137,7 +139,7 @@ func TestAnActorThatAnswersFirstGetsTheWholeUploadInEachPairOfProtocols(t *testi
 
 func TestAnUploadFailsIfItsActorOfHTTP2IsLostAfterTheReply(t *testing.T) {
 	untilData := func(_ *http2.Framer, frame http2.Frame) bool { return frame.Header().Type != http2.FrameData }
-	res, body := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(untilData, ":status", "202"))) //nolint:bodyclose // The test's end does.
+	res, body := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(untilData, ":status", "202")), 4*tunnel.Window) //nolint:bodyclose // The test's end does.
 	if _, err := io.ReadFull(res.Body, make([]byte, 2)); err != nil {
 		t.Fatal(err)
 	}
@@ -163,7 +165,7 @@ func TestAnActorOfHTTP2IsLeftToEndAConnectionThatHasCarriedAnUpload(t *testing.T
 }
 
 func TestAStatusOfGRPCEndsACallWhoseClientCouldSendOn(t *testing.T) {
-	res, _ := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(ignore, ":status", "200", "grpc-status", "0"))) //nolint:bodyclose // The test's end does.
+	res, _ := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(ignore, ":status", "200", "grpc-status", "0")), 1) //nolint:bodyclose // The test's end does.
 	if reply, err := io.ReadAll(res.Body); string(reply) != "ok" || err != nil {
 		t.Errorf("%q, %v", reply, err)
 	}

@@ -44,6 +44,9 @@ type exchange struct {
 
 	// reply is nil unless the actor has given one.
 	reply *http.Response
+	// replied counts the bytes of its body, and endStream, unless nil, ends that for a client of HTTP/2.
+	replied   int64
+	endStream func(size int64, trailer http.Header) bool
 }
 
 // errSwitched keeps the proxy from a connection that has left HTTP.
@@ -133,7 +136,7 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	x.reply.Body = replyBody{x.reply.Body, x.reply}
+	x.reply.Body = replyBody{x.reply.Body, x.reply, &x.replied}
 	return x.reply, nil
 }
 
@@ -244,10 +247,17 @@ func confineTrailer(h http.Header) {
 	h.Del(deliveredHeader)
 }
 
-// A replyBody confines the trailer that follows it.
+// A replyBody counts its bytes, and confines the trailer that follows it.
 type replyBody struct {
 	io.ReadCloser
 	reply *http.Response
+	size  *int64
+}
+
+func (b replyBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	*b.size += int64(n)
+	return n, err
 }
 
 func (b replyBody) Close() error {
