@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,11 +37,107 @@ func TestADurableActorSoonLearnsOfItsGatewaysCrash(t *testing.T) {
 	c := localtest.Start(t, "--workers=1", "--lease=5s")
 	runEchoer(t, c, 0, "--durable-connections")
 	awaitEcho(t, mustDialPort(t, c))
-	c.Run("fault", "restart", "gateway-1")
-	began := time.Now()
-	if awaitOutput(c, "inbound ConnectionResetError"); time.Since(began) > 100*time.Second {
-		t.Error("it has waited its 2 minutes, as for a gateway that is cut off")
+	c.Run("fault", "isolate", "gateway-1", "--from=controller") // So the leader can never tell that it has ended.
+	must(t, syscall.Kill(c.Node("gateway-1").Pid, syscall.SIGKILL))
+	awaitOutput(c, "inbound ConnectionResetError")
+}
+
+// The worker still reaches the store, so it keeps its lease, and the leader has it suspend the actor.
+func TestDurableConnectionsOutlastATakeoverThatNobodyAskedFor(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	awaitAll := runConverser(t, c, &conversation{port: 7000, turns: 1 << 30, size: 1000}, &conversation{port: 8000, turns: 1 << 30, size: 1000})
+	awaitAll()
+	a := c.Inspect("a")
+	c.Run("fault", "isolate", a.Node, "--from=controller,gateway")
+	go func() { _, _ = localtest.Fetch(t.Context(), a.URLs[7000]) }() // It shows the gateway that the worker is out of reach.
+	awaitGone(c, a.Node)
+	awaitAll()
+}
+
+func TestUnreadTimestampsLeaveAConnectionDurable(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	far := runCaller(t, c, `s.connect(("far.example", 8000))
+SO_TIMESTAMPING, TX_SOFTWARE, SOFTWARE, OPT_ID, TX_ACK = 37, 2, 16, 128, 512
+s.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPING, TX_SOFTWARE | SOFTWARE | OPT_ID | TX_ACK)
+while True: s.send(s.recv(1))`, "--durable-connections")
+	awaitEcho(t, far)
+	killHost(c)
+	awaitEcho(t, far)
+}
+
+// The program holds no socket at the cut.
+func TestWhatAProgramHasSentAndClosedOutlivesItsHost(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	far := runCaller(t, c, "import sys; sys.argv.append('egress'); s.close()"+lastSender+"\nc.close(); print('closed'); time.sleep(9999)")
+	fmt.Fprint(far, "!")
+	awaitOutput(c, "closed")
+	c.Checkpoint("a")
+	killHost(c)
+	must(t, far.SetDeadline(time.Now().Add(localtest.Patience)))
+	n, err := io.Copy(io.Discard, far)
+	must(t, err)
+	awaitOutput(c, fmt.Sprint("sent ", n, " bytes"))
+}
+
+// One of version 4 cannot keep it, so the actor must wait for its upgrade.
+func TestADurableConnectionOutlivesAFailoverBesideAnOldEgressNode(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	c.With(*oldBinary).Up("--workers=2")
+	replace(c, []string{"store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "gateway-1", "worker-1", "worker-2"})
+	l, accepted := networktest.Listen(t, c.World.Outside, ":8000"), make(chan net.Conn, 1)
+	go func() { conn, _ := l.Accept(); accepted <- conn }()
+	c.Eventually(func() error {
+		_, err := c.Try("run", "--name=a", "--durable-connections", "--", "python3", "-c", `import socket; s = socket.create_connection(("far.example", 8000))
+while True: s.send(s.recv(1))`)
+		return err
+	})
+	c.Await("a", func(a localtest.Actor) bool { return len(accepted) > 0 || strings.Contains(a.LastError, "egress") })
+	if len(accepted) == 0 {
+		replace(c, []string{"egress-1"})
 	}
+	c.Await("a", func(localtest.Actor) bool { return len(accepted) > 0 })
+	far := <-accepted
+	defer far.Close()
+	awaitEcho(t, far)
+	killHost(c)
+	awaitEcho(t, far)
+}
+
+func TestWhatAProgramHasSentAndEndedOutlivesItsHost(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	l := networktest.Listen(t, c.World.Outside, ":8001")
+	closed := runCaller(t, c, `import os
+s.connect(("far.example", 8000)); half = socket.create_connection(("far.example", 8001))
+def fill(c):
+    sent = 0; c.settimeout(1)
+    try:
+        while True: sent += c.send(bytes(65536))
+    except TimeoutError: return sent
+sent = fill(s), fill(half)
+s.close(); half.shutdown(socket.SHUT_WR); print("sent", *sent, "bytes")
+while not os.path.exists("go"): time.sleep(0.05)`)
+	halfClosed, err := l.Accept()
+	must(t, err)
+	defer halfClosed.Close()
+	awaitOutput(c, "bytes")
+	var sent [2]int64
+	_, err = fmt.Sscanf(c.Run("logs", "a"), "sent %d %d", &sent[0], &sent[1])
+	must(t, err)
+	c.Checkpoint("a")
+	killHost(c)
+	_, _ = c.Try("exec", "a", "--", "touch", "go") // The program may exit first.
+	for i, far := range []net.Conn{closed, halfClosed} {
+		must(t, far.SetDeadline(time.Now().Add(localtest.Patience)))
+		if n, err := io.Copy(io.Discard, far); n != sent[i] || err != nil {
+			t.Errorf("%d of %d bytes have arrived: %v", n, sent[i], err)
+		}
+	}
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "exited" })
 }
 
 func mustDialPort(t *testing.T, c *localtest.Cluster) (conn net.Conn) {

@@ -140,8 +140,10 @@ func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListGatewaysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Some gateway of the cluster is not heard. It may only be cut off.
+	Missing       bool `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *ListGatewaysResponse) GetPrefixes() []string {
 	return nil
 }
 
+func (x *ListGatewaysResponse) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
 var File_stet_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_stet_v1_gateway_proto_rawDesc = "" +
@@ -191,9 +200,10 @@ const file_stet_v1_gateway_proto_rawDesc = "" +
 	"\x12KeepGatewayRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\x15\n" +
 	"\x13KeepGatewayResponse\"\x15\n" +
-	"\x13ListGatewaysRequest\"2\n" +
+	"\x13ListGatewaysRequest\"L\n" +
 	"\x14ListGatewaysResponse\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\tR\bprefixes2\xa7\x01\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x18\n" +
+	"\amissing\x18\x02 \x01(\bR\amissing2\xa7\x01\n" +
 	"\x0eGatewayService\x12H\n" +
 	"\vKeepGateway\x12\x1b.stet.v1.KeepGatewayRequest\x1a\x1c.stet.v1.KeepGatewayResponse\x12K\n" +
 	"\fListGateways\x12\x1c.stet.v1.ListGatewaysRequest\x1a\x1d.stet.v1.ListGatewaysResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"

@@ -48,7 +48,7 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 			}
 			// Also for a pipe that is reset: a worker that has missed that would wait for this gateway.
 			from.Standing = anchor.Standing()
-			if at, transport = g.resume(g.ctx, p.ID, stream, from); at == nil {
+			if at, transport = g.resume(g.ctx, p.ID, stream, from, anchor.Mode()); at == nil {
 				return
 			}
 			anchor.Rewind()
@@ -65,10 +65,13 @@ func (p *place) carry(ctx context.Context, end tunnel.End, transport tunnel.Conn
 	return tunnel.RunHeard(ctx, end, transport)
 }
 
-// resume finds the instance that has a stream now. It returns nil if none has.
-func (g *gateway) resume(ctx context.Context, actor, stream string, from *tunnel.Resumption) (*place, tunnel.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, maxHold)
-	defer cancel()
+// resume finds the instance that has a stream now. It returns nil if none has. A durable one waits for as long as its actor is to run.
+func (g *gateway) resume(ctx context.Context, actor, stream string, from *tunnel.Resumption, mode tunnel.Mode) (*place, tunnel.Conn) {
+	if mode != tunnel.Durable {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxHold)
+		defer cancel()
+	}
 	for began := time.Now(); ctx.Err() == nil; {
 		r := g.route(actor)
 		if r == nil || r.rest != "" || r.asleep {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -65,6 +67,19 @@ func TestAWorkerThatRestartsHearsOfAClientsReset(t *testing.T) {
 				}
 			case <-time.After(30 * time.Second):
 				t.Error("the worker has not been told")
+			}
+		})
+	}
+}
+
+func TestOnlyADurableStreamWaitsForItsActorWithoutALimit(t *testing.T) {
+	for mode, want := range map[tunnel.Mode]time.Duration{tunnel.Plain: maxHold, tunnel.Durable: time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			g, began := &gateway{routes: map[string]*route{"a": {}}}, time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			if g.resume(ctx, "a", "stream", nil, mode); time.Since(began) != want {
+				t.Errorf("in mode %d it has waited for %v, want %v", mode, time.Since(began), want)
 			}
 		})
 	}

@@ -135,7 +135,7 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
 	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
 	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
-	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(), options))
+	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(s.term.Members), options))
 	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))
 	mux.Handle(api.NewFeedServiceHandler(&s.calls, options))
 	mux.Handle(api.NewRelayServiceHandler(&s.calls, options))

@@ -87,8 +87,8 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	if carry != nil {
 		carry.Close() // those of an attempt that failed later on
 	}
-	durable := t.Relay != nil && t.Relay.Note() != nil // Sockets that it has closed may have bytes to save.
-	if len(socks) == 0 && !durable && (carry == nil || len(carry.Relayed) == 0) {
+	relays := t.Relay != nil && !t.Relay.Empty() // Sockets that it has closed may have bytes to save.
+	if len(socks) == 0 && !relays && (carry == nil || len(carry.Relayed) == 0) {
 		t.failingSince = time.Time{}
 		return &State{}, nil
 	}

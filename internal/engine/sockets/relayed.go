@@ -21,6 +21,8 @@ type Relay interface {
 	Streams(has func(local, remote netip.AddrPort) bool) []Stream
 	// Note is saved with every cut, and comes back from a restore as an End without a descriptor.
 	Note() []byte
+	// Empty reports whether it has neither a stream nor a note.
+	Empty() bool
 }
 
 // A Stream is a connection that the worker relays.
@@ -28,6 +30,8 @@ type Stream struct {
 	// Local and Remote are the addresses of the actor's socket, and Client says that this has called connect.
 	Local, Remote netip.AddrPort
 	Client        bool
+	// Durable says that the cut fails if it cannot read the socket.
+	Durable bool
 	// Save describes the worker's end. If it returns nil, a restore resets the connection.
 	Save func(Position) *Relayed
 }
@@ -96,13 +100,16 @@ func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
 	return &tcpSocket{TCP: &TCP{Common: com, Phase: phase, Local: t.Local, Remote: t.Remote}, fd: t.fd, info: t.info}
 }
 
-// saveStream leaves out a connection that it cannot read. Own is the actor's socket, or nil.
+// saveStream leaves out a connection that it cannot read, unless that is durable. Own is the actor's socket, or nil.
 func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	if own == nil {
 		return c.saveUnheld(s)
 	}
 	t := own.copyAs(Paired)
 	err := c.saveInside(t)
+	if errors.Is(err, errPending) { // An open socket's can only be stamps of SO_TIMESTAMPING, or a passing one. The kernel promises neither.
+		t.Failed, err = false, nil
+	}
 	n, errTally := t.tally()
 	if n.state == closed { // The next attempt saves its last bytes.
 		return busy("connection to %v has just ended", t.Remote)
@@ -114,7 +121,7 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	if err = cmp.Or(err, errTally); err == nil {
 		err = c.saveInbound(t, unread, nil)
 	}
-	if obstacle.In(err, obstacle.Woken, obstacle.Exposed) {
+	if err != nil && s.Durable || obstacle.In(err, obstacle.Woken, obstacle.Exposed) {
 		return err
 	} else if err != nil {
 		return nil //nolint:nilerr // A restore resets it.

@@ -18,6 +18,8 @@ type relay func() []sockets.Stream
 
 func (relay) Note() []byte { return nil }
 
+func (relay) Empty() bool { return false }
+
 func (r relay) Streams(func(local, remote netip.AddrPort) bool) []sockets.Stream { return r() }
 
 // Each has its own patience, which begins when it is first asked.

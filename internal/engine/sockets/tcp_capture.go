@@ -186,12 +186,14 @@ func (c *capture) saveInside(t *tcpSocket) error {
 	if t.info, err = tcpInfo(t.fd); err != nil {
 		return err
 	}
-	if t.Failed && t.Phase != Direct { // a direct one's stays with it
-		return busy("error pending")
-	}
 	t.ShutRead, t.ShutWrite = ready&unix.POLLRDHUP != 0 && !gotFIN(t.info.State), wroteFIN(t.info.State)
+	if t.Failed && t.Phase != Direct { // a direct one's stays with it
+		return errPending
+	}
 	return nil
 }
+
+var errPending = busy("error pending")
 
 func (c *capture) saveUnconnected(t *tcpSocket) error {
 	switch {

@@ -31,12 +31,14 @@ func (in *parts) AwaitPause(ctx context.Context) { in.tree.AwaitPause(ctx) }
 func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
 
 // receiveConnections has the restore that follows keep them, if it is for a move or a failover.
+// Durable ones also outlast a suspension that nobody has asked for.
 func (in *parts) receiveConnections(plan life.Plan) {
 	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); failed {
 		return
 	}
-	if plan.Why != life.Resume && (plan.Head.RollbackID == 0 || plan.From.Generation > plan.Head.Generation) {
-		in.tree.Receive(in.ctx, plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
+	unasked := plan.Due && plan.Head.Spec.DurableConnections
+	if (plan.Why != life.Resume || unasked) && (plan.Head.RollbackID == 0 || plan.From.Generation > plan.Head.Generation) {
+		in.tree.Receive(in.ctx, unasked || plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
 	}
 }
 

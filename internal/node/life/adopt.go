@@ -179,14 +179,14 @@ func (a *adoption) runFrom(head heads.Head) {
 		return
 	}
 	if a.state != Frozen || a.plan.is(head.Epoch, head.Latest()) && !a.rebuilt.Rehearsal {
-		a.launch(head, Recovery)
+		a.launch(head, Plan{Why: Recovery})
 		return
 	}
 	a.discard(func() {
 		if slices.ContainsFunc(a.queue, func(o *Order) bool { return o.Kind == Kill || o.Kind == Evict }) {
 			a.finish(ErrKilled)
 		} else {
-			a.launch(head, Recovery)
+			a.launch(head, Plan{Why: Recovery})
 		}
 	})
 }

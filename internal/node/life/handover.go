@@ -136,7 +136,7 @@ func (h *handover) cut() {
 		h.blackout = max(h.blackout, 2*h.rounds.shortest)
 	}
 	began := h.node.now
-	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
+	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Unasked: h.order.Unasked, Limit: h.blackout}, func(r Result) {
 		h.lastCut = r.Cut
 		if !h.moves {
 			h.commit(false)

@@ -210,7 +210,7 @@ func (l *life) rebind() {
 // heed takes the order that a leader which cannot reach this worker has left in the head, if there is one.
 func (l *life) heed(stopNote *heads.StopNote) {
 	if stopNote != nil && stopNote.Epoch == l.plan.Epoch {
-		o := &Order{Kind: Stop, ID: l.id, Epoch: stopNote.Epoch}
+		o := &Order{Kind: Stop, ID: l.id, Epoch: stopNote.Epoch, Unasked: true}
 		if stopNote.Force {
 			o.Kind = ForceStop
 		}

@@ -43,7 +43,7 @@ func (l *life) start(o *Order) {
 			if r.Err != nil {
 				l.finish(r.Err)
 			} else {
-				l.launch(r.Head, why)
+				l.launch(r.Head, Plan{Why: why, Due: seen.Due})
 			}
 		}
 		switch {
@@ -66,7 +66,7 @@ func (l *life) start(o *Order) {
 		case handed && seen.Unrun && l.state == Frozen: // If that fails, the copy stays.
 			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
 		case handed:
-			l.launch(seen, why)
+			l.launch(seen, Plan{Why: why})
 		case cut.Follows(seen):
 			l.newAdoption(seen, cut).claim(l.claimOf(o, seen))
 		default:
@@ -81,15 +81,16 @@ func (l *life) claimOf(o *Order, seen heads.Head) Step {
 	return Step{Kind: Claim, Head: seen, Owner: l.node.self, Unrun: o.Unrun || l.unrun(seen)}
 }
 
-// launch runs the instance that head gives to this worker.
-func (l *life) launch(head heads.Head, why Occasion) {
+// launch runs the instance that head gives to this worker. The plan has only the occasion.
+func (l *life) launch(head heads.Head, plan Plan) {
 	l.own(head)
 	l.node.setOffer(l.id, nil)
 	thaw := func() { l.accept(func() { l.thaw(func() { l.finish(nil) }) }) }
 	if l.state == Frozen {
 		thaw()
 	} else {
-		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why, Final: true}, thaw)
+		plan.Head, plan.Epoch, plan.From, plan.Final = head, head.Epoch, head.Latest(), true
+		l.rebuild(plan, thaw)
 	}
 }
 

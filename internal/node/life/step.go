@@ -73,6 +73,8 @@ type Step struct {
 	TakesOver bool
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
+	// Unasked is that of a Cut's order.
+	Unasked bool
 	// Flush makes a Fence first wait until the connections that the program has closed are sent to their ends.
 	Flush bool
 	// Unrun says that the owner from which a Claim takes the head never ran its epoch.
@@ -128,6 +130,8 @@ type Plan struct {
 	// From is zero for an actor that starts anew.
 	From heads.Kept
 	Why  Occasion
+	// Due says that a Resume is from a head that only waited for a worker.
+	Due bool
 	// Final says that the head names the instance already.
 	Final bool
 }

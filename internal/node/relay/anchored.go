@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,7 +23,7 @@ type anchored struct {
 	owner  fair.Owner
 	far    *farSocket
 	anchor *tunnel.Anchor
-	// closed says that the far socket is. The stream stays, for a failover to replay, until expiry or a commit.
+	// closed says that the far socket is. The stream stays, for a failover to replay, until a commit, or until expiry unless it is durable.
 	closed bool
 	expiry *time.Timer
 }
@@ -37,6 +38,7 @@ var (
 // serveLocked waits for calls for a stream, and runs it until it ends or is stopped.
 func (e *egress) serveLocked(a *egressActor, c *anchored, wait time.Duration) {
 	c.conn = &conn{record: c.record, socket: c.socket, free: c.free, end: c.anchor, calls: make(chan net.Conn)}
+	c.mayReturn = func(context.Context) bool { return c.anchor.Mode() == tunnel.Durable } // Until watchOrphans or a later instance ends it.
 	c.start(tunnel.WithBacklogs(e.ctx, e.node.backlogs, c.owner), wait, nil, func(err error) {
 		if errors.Is(err, errJudging) {
 			return
@@ -58,9 +60,14 @@ func (e *egress) serveLocked(a *egressActor, c *anchored, wait time.Duration) {
 		e.closeLocked(a, c, err == nil)
 		served := c.conn
 		c.expiry = time.AfterFunc(longPatience, func() {
+			needed := c.anchor.Mode() == tunnel.Durable && e.ctx.Err() == nil && (e.controllers == nil || !e.controllers.Ended(e.ctx, served.Actor, anyEpoch))
 			e.mu.Lock()
 			defer e.mu.Unlock()
-			if c.conn == served {
+			switch {
+			case c.conn != served || a.conns[c.Stream] != c:
+			case needed:
+				c.expiry.Reset(longPatience)
+			default:
 				e.removeLocked(a, c)
 			}
 		})

@@ -90,5 +90,5 @@ func (s *Set) pursue(ctx context.Context, egress bool, last error, call func(rea
 			err = backoff.Permanent(errForwarderDead)
 		}
 		return transport, err
-	}, backoff.WithBackOff(pace))
+	}, backoff.WithBackOff(pace), backoff.WithMaxElapsedTime(0))
 }

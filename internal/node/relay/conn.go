@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -111,8 +112,12 @@ type conn struct {
 	// free, if not nil, gives back its place on the worker.
 	free func()
 
-	// durable says that a reset could repeat an effect, so that it has longPatience for a silent peer.
+	// durable says that a reset could repeat an effect, so that it has at least longPatience for a silent peer.
 	durable bool
+	// mayReturn, if not nil, is asked at the end of each longPatience whether the peer gets as long again.
+	mayReturn func(context.Context) bool
+	// passedOver, unless nil, is when its gateway first opened another stream during the present wait.
+	passedOver atomic.Pointer[time.Time]
 	// waiting says that it has no session.
 	waiting atomic.Bool
 
@@ -247,8 +252,14 @@ func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, l
 	if c.durable && (c.Role != inbound || !hungUp(last)) { // A gateway that has hung up is in reach, and calls again soon or never.
 		wait = longPatience
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.passedOver.Store(nil)
+	go func() {
+		for timers.Sleep(ctx, wait) == nil && wait == longPatience && c.mayReturn != nil && c.mayReturn(ctx) {
+		}
+		cancel(errAbandoned)
+	}()
 	c.waiting.Store(true)
 	defer c.waiting.Store(false)
 	if dial != nil {

@@ -20,39 +20,60 @@ const (
 	maxNoted = maxOutbound
 	// maxOutput bounds the bytes that one cut saves of durable connections. Further ones outlive a failover only if theirs have left.
 	maxOutput = 128 << 20
+	// A program that has closed a socket cannot be told of a reset. So of maxClosed other connections whose
+	// sending it has ended a cut saves the output too, up to maxLastBytes in all.
+	maxClosed, maxLastBytes = 64, 16 << 20
 	// joinPatience and drawPatience bound a cut's wait for a handshake to be noticed, and for a closed socket's last bytes.
 	joinPatience, drawPatience = 20 * time.Millisecond, 20 * time.Millisecond
 	// durablePatience is how long cuts wait, or are tried again, before they leave a durable connection out.
 	durablePatience = time.Second
 )
 
+// Empty implements sockets.Relay.
+func (s *Set) Empty() bool { return s.Note() == nil && len(s.list()) == 0 }
+
 // Streams implements sockets.Relay.
 func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []sockets.Stream) {
+	if s.endsWithCut() {
+		return nil
+	}
 	s.awaitJoins(has)
 	type candidate struct {
 		*conn
 		active int64
 	}
-	var all []candidate
+	var all, closed []candidate
 	for _, c := range s.list() {
-		if c.covered != nil && (has(c.atActor[0], c.atActor[1]) || s.hold == HoldAll && !c.socket.flushed.Load()) {
+		switch {
+		case c.covered == nil:
+		case has(c.atActor[0], c.atActor[1]):
 			all = append(all, candidate{c, c.socket.active.Load()})
+		case s.savesLastBytes(c) && !c.socket.flushed.Load():
+			closed = append(closed, candidate{c, c.socket.active.Load()})
 		}
 	}
-	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
+	latest := func(all []candidate, n int) []candidate {
+		slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
+		return all[:min(len(all), n)]
+	}
 	k := &cut{set: s, moment: s.actor.Moment(), room: maxOutput, deadline: time.Now().Add(drawPatience)}
 	if s.hold != HoldAll {
-		all = all[:min(len(all), maxNoted)]
+		all, closed, k.room = latest(all, maxNoted), latest(closed, maxClosed), maxLastBytes
 	}
+	all = append(all, closed...)
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
 	for _, c := range all {
 		streams = append(streams, sockets.Stream{
-			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound,
+			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound, Durable: c.durable,
 			Save: func(p sockets.Position) *sockets.Relayed { return k.save(c.conn, p) },
 		})
 	}
 	return streams
 }
+
+// savesLastBytes reports whether cuts save what the actor had written to a connection whose sending it has ended.
+// A gateway's client has asked for its bytes, and can do so again.
+func (s *Set) savesLastBytes(c *conn) bool { return s.hold == HoldAll || c.Egress }
 
 // hasDurableAt reports whether a durable connection has those addresses in the actor. The kernel frees them while
 // its last bytes are still held, and a cut could not tell a new connection with the same ones from it.
@@ -103,7 +124,7 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	_, delivered := c.socket.Offsets()
 	end := c.socket.ending()
 	if p.Closed {
-		if end == nil {
+		if end == nil && (c.durable || k.room > usualOutput) {
 			c.socket.drawIn(k.deadline)
 			end = c.socket.ending()
 		}
@@ -111,6 +132,8 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 		written, read, p.Ended = c.socket.received(), delivered, !saved.Reset
 	}
 	switch {
+	case p.Closed && !c.durable && (saved.Reset || end == nil && k.room <= usualOutput):
+		return nil
 	case p.Closed && end == nil: // Its kernel may be waiting to repeat a packet.
 		if c.closing = cmp.Or(c.closing, time.Now()); time.Since(c.closing) < durablePatience {
 			return &sockets.Relayed{Later: true}
@@ -121,8 +144,10 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	case p.Unread > 0 && k.set.once(c): // Even after a reset the program could read those.
 		return nil
 	}
-	if saved.Output, saved.Later = k.output(c.socket, written, p.Unsent); saved.Later {
-		return saved
+	if c.durable || p.Ended && k.set.savesLastBytes(c) {
+		if saved.Output, saved.Later = k.output(c.socket, written, p.Unsent); saved.Later {
+			return saved
+		}
 	}
 	r.Kept, r.Delivered, r.At = written-uint64(len(saved.Output)), read, counters{}
 	note := noting{k.moment, read, min(written, *cmp.Or(r.Vouched, &written))}
@@ -194,7 +219,7 @@ func (s *Set) committedOutput(c *conn, saved uint64) uint64 {
 }
 
 func (s *Set) forget(address string, streams ...string) {
-	s.node.egress.tell(tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}, tunnel.ForgetPattern, streams, longPatience)
+	s.node.egress.tell(tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}, tunnel.ForgetPattern, streams, askFor)
 }
 
 // askForCommit has one taken in the background, unless it has asked already.

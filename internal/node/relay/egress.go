@@ -56,7 +56,8 @@ type egress struct {
 	EgressConfig
 	// ctx ends once it has stopped waiting for its connections, and stopping when it begins to.
 	ctx, stopping context.Context
-	node          *Node // has no holder
+	node          *Node            // has no holder
+	controllers   *rpc.Controllers // or nil
 	retained      tunnel.RetentionPool
 	counts        egressCounts
 	// retiring is set once a node that is stopping lets no further request begin, to the silence that shows the end of all replies.
@@ -101,6 +102,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	if controllers, err := rpc.NewControllers(config.Identity, config.Controllers); err == nil { // Otherwise that watch says so.
 		defer controllers.Drop()
+		e.controllers = controllers
 		go e.watchOrphans(controllers)
 		go e.announce(controllers)
 	}
@@ -117,7 +119,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 			e.count()
 		}
 		slog.Info("stopping once its connections have ended", "connections", e.count())
-		for began, limit := time.Now(), cmp.Or(config.StopTimeout, DefaultStopTimeout); e.count() > 0 && time.Since(began) < limit; {
+		for began, limit := time.Now(), cmp.Or(config.StopTimeout, DefaultStopTimeout); (e.count() > 0 || e.awaitsCommit()) && time.Since(began) < limit; {
 			if time.Since(began) > limit/2 {
 				e.retiring.Store(new(limit / quietShare))
 			}
@@ -151,6 +153,20 @@ func (e *egress) count() int {
 		}
 	}
 	return e.node.places.Used()
+}
+
+// awaitsCommit reports whether a failover could ask for a durable stream, although that may have ended.
+func (e *egress) awaitsCommit() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, a := range e.actors {
+		for _, c := range a.conns {
+			if c.anchor.Mode() == tunnel.Durable {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (e *egress) actorLocked(id string) *egressActor {

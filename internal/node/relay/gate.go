@@ -45,7 +45,7 @@ func (g gated) Finish(ctx context.Context) error {
 }
 
 const (
-	// maxHold is how long a reply waits for its checkpoint before the connection is reset.
+	// maxHold is how long a reply waits for its checkpoint before the connection is reset, unless that is durable.
 	maxHold = 2 * time.Minute
 	// So that one checkpoint covers much, up to maxWide of an actor's connections get a wideBuffer, or a savedBuffer if each cut copies it.
 	maxWide, wideBuffer, savedBuffer = 2, 16 << 20, 6 << 20
@@ -57,6 +57,8 @@ type durable struct {
 	actor Actor
 	// retained says that a gateway keeps the input for a failover, until the stream has ended.
 	retained bool
+	// limit is how long it waits for a checkpoint.
+	limit time.Duration
 	// widen gives the socket a wideBuffer, if it can have one.
 	widen func()
 	// committed returns how far committed cuts have found the actor to have written, given that all moments before saved are.
@@ -123,7 +125,7 @@ func (d *durable) afterSaving(ctx context.Context, err error) error {
 }
 
 func (d *durable) saveNow(ctx context.Context) error {
-	waiting, cancel := context.WithTimeout(ctx, maxHold)
+	waiting, cancel := context.WithTimeout(ctx, d.limit)
 	defer cancel()
 	return d.unsavable(ctx, d.actor.SaveMoment(waiting, d.actor.Moment()))
 }
@@ -161,7 +163,7 @@ func (d *durable) look(ctx context.Context, offset uint64) error {
 func (d *durable) saveOldest(ctx context.Context) error {
 	d.held.Store(true)
 	defer d.held.Store(false)
-	waiting, saved := context.WithTimeout(ctx, maxHold)
+	waiting, saved := context.WithTimeout(ctx, d.limit)
 	defer saved()
 	result, moment := make(chan error, 1), d.unsaved[0].moment
 	go func() {

@@ -17,7 +17,7 @@ func TestOnlyTheConnectionsOfAGatewayThatHasEndedStopWaiting(t *testing.T) {
 	node, err := Open(Config{})
 	check(t, err)
 	defer node.Close()
-	node.config.Gateways = func(context.Context) ([]string, error) { return []string{slow}, away }
+	node.config.Gateways = func(context.Context) ([]string, bool, error) { return []string{slow}, false, away }
 	l, streams := listen(t), []string{tunnel.NewStream(slow), tunnel.NewStream(""), tunnel.NewStream(ended)}
 	var ends []sockets.End
 	var actor net.Conn

@@ -32,8 +32,8 @@ type Config struct {
 	Live func(lease string) bool
 	// Lost reports whether it is certain that no instance carries on from that epoch of an actor.
 	Lost func(ctx context.Context, id string, epoch uint64) bool
-	// Gateways, unless nil, returns the prefixes of all gateways that are alive, or fails.
-	Gateways func(context.Context) ([]string, error)
+	// Gateways, unless nil, returns the prefixes of all gateways that the leader hears, and whether it misses one, or fails.
+	Gateways func(context.Context) (alive []string, missing bool, _ error)
 	// Changed is called when Forwarded would return something else.
 	Changed func()
 }

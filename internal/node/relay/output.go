@@ -2,7 +2,8 @@ package relay
 
 import "slices"
 
-// A cut saves the bytes of each durable connection that have yet to leave. Those of a stalled one are the same in cut after cut,
+// A cut saves the bytes that have yet to leave, of each durable connection and of some that have ended.
+// Those of a stalled one are the same in cut after cut,
 // so it keeps them for the next. Where many are new, it copies them in several short pauses.
 
 const (
@@ -39,9 +40,6 @@ func (s *socket) closeCopy() {
 // output returns the bytes before written that the peer has yet to acknowledge, or none if the cut has no room for them.
 // Unsent gives the last of those that the stopped actor's own socket has. Later asks for another attempt.
 func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []byte, later bool) {
-	if k.set.hold != HoldAll {
-		return nil, false
-	}
 	s.mu.Lock() // So no packet is caused, which would disturb a send queue that is being read.
 	defer s.mu.Unlock()
 	o, size := &s.copied, written-s.kept

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/network"
@@ -60,6 +61,8 @@ type Set struct {
 	following          sync.Once
 	// asking says that a commit is being taken for an anchor.
 	asking atomic.Bool
+	// oldEgress, unless nil, is the address of an egress node whose release has kept the last durable connection from being made.
+	oldEgress atomic.Pointer[string]
 	// handshakes has a channel that is closed once a connection is completed, by the addresses of the actor's socket.
 	handshakes sync.Map
 	// joining is held for reading while a connection of the actor's is completed.
@@ -143,10 +146,12 @@ func (s *Set) addLocked(c *conn) {
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
 		c.held = &durable{
-			gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c),
+			gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c), limit: maxHold,
 			widen: func() { s.widen(c) }, committed: func(saved uint64) uint64 { return s.committedOutput(c, saved) },
 		}
-		c.end = c.held
+		if c.end = c.held; s.hold == HoldAll {
+			c.held.limit = timers.Never
+		}
 	}
 	mode := tunnel.Plain
 	switch {
@@ -159,6 +164,9 @@ func (s *Set) addLocked(c *conn) {
 	}
 	if s.hold == HoldAll {
 		mode, c.durable = tunnel.Durable, true
+		c.mayReturn = func(ctx context.Context) bool {
+			return !s.actor.Heard() || c.Egress && s.node.egress.has(c.Forwarder) || !c.Egress && s.node.gatewayMayReturn(ctx, c)
+		}
 	}
 	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)
 	c.end = c.covered
@@ -252,7 +260,7 @@ func (s *Set) remove(c *conn, orderly bool) {
 		s.ended = append(s.ended, ending{c.Forwarder, c.Stream, s.actor.Moment() + 1}) // A cut under way may still have it.
 	}
 	s.mu.Unlock()
-	if c.close(orderly); c.Egress && c.durable { // The node keeps an ended stream only for longPatience, and a routine commit may take longer.
+	if c.close(orderly); c.Egress && c.durable { // The node keeps an ended stream until a commit, and cannot stop meanwhile.
 		ended := s.actor.Moment()
 		time.AfterFunc(patience, func() { _ = s.actor.SaveMoment(s.ctx, ended) }) // It fails only as the instance ends.
 	}
@@ -282,6 +290,7 @@ func (s *Set) Open(stream string, toActor net.Conn, opened func(tunnel.Instant),
 	}
 	s.addLocked(c)
 	if s.hold == HoldAll { // Any later cut finds it in the set.
+		s.passOverLocked(tunnel.GatewayOf(stream))
 		c.Opened = s.now()
 		c.holder.update(c.key, c.encode())
 	}
@@ -334,7 +343,14 @@ func (s *Set) Depart() *sockets.Carry {
 	return s.carry
 }
 
-// Pack stops the relayed connections, and adds them to the Carry. Call it just before a move's last cut.
+// endsWithCut reports whether a last cut is under way that does not take the connections along.
+func (s *Set) endsWithCut() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.carry != nil && s.running
+}
+
+// Pack stops the relayed connections, and adds them to the Carry. Call it just before a last cut that they are to outlive.
 func (s *Set) Pack() {
 	s.pause()
 	s.mu.Lock()

@@ -32,15 +32,15 @@ func (w *worker) openRelay() (err error) {
 		defer cancel()
 		return w.repo.Heads.Ended(ctx, id, epoch)
 	}
-	config.Gateways = func(ctx context.Context) ([]string, error) {
+	config.Gateways = func(ctx context.Context) ([]string, bool, error) {
 		if w.cluster.Load() == version.Oldest { // A controller of an earlier release passes no gateway's word on.
-			return nil, errors.ErrUnsupported
+			return nil, false, errors.ErrUnsupported
 		}
 		res, err := stetv1connect.NewGatewayServiceClient(w.controllers, rpc.ControllersURL).ListGateways(ctx, connect.NewRequest(&v1.ListGatewaysRequest{}))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		return res.Msg.Prefixes, nil
+		return res.Msg.Prefixes, res.Msg.Missing, nil
 	}
 	w.relay, err = relay.Open(config)
 	return err

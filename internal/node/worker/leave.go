@@ -81,7 +81,7 @@ func (w *worker) putAway(ctx context.Context, r *running) {
 			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", cmp.Or(failure, ctx.Err()))
 			return
 		}
-		reply, err := w.lives.submit(ctx, &life.Order{Kind: life.Stop, ID: r.ID(), Epoch: r.epoch})
+		reply, err := w.lives.submit(ctx, &life.Order{Kind: life.Stop, ID: r.ID(), Epoch: r.epoch, Unasked: true})
 		if err != nil || r.ctx.Err() != nil {
 			continue
 		}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -63,7 +64,7 @@ func (w statusService) headless(r *running) bool {
 func (w statusService) describe(r *running) *v1.Actor {
 	described, s := r.described.Load(), w.status(r)
 	a := &v1.Actor{
-		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError), LastLoss: r.lastLoss.Load(),
+		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(cmp.Or(s.LastError, r.connections.Hindrance())), LastLoss: r.lastLoss.Load(),
 		GenerationUnknown: !described,
 		Usage: &v1.Usage{
 			MemoryBytes: s.Memory, ExtraMemoryBytes: s.Extra, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,

@@ -99,7 +99,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		res.Err = r.Round(ctx, s.Slowed, l.peers.beside(s.Address, s.ID))
 	case life.Cut:
 		r.successor = s.Address
-		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "", l.peers.beside(s.Address, s.ID))
+		res.Cut, res.Err = r.lastCut(ctx, s, l.peers.beside(s.Address, s.ID))
 	case life.Fence:
 		if s.Flush {
 			r.flush(ctx)
@@ -168,16 +168,17 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 }
 
 // lastCut makes gateways hold new requests, and stops the instance.
-func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.Beside) (heads.Kept, error) {
+func (r *running) lastCut(ctx context.Context, s *life.Step, beside actor.Beside) (heads.Kept, error) {
+	moves := s.Address != ""
 	ctx, callOff := context.WithCancelCause(ctx)
 	defer callOff(nil)
 	r.Carry(r.connections.Depart())
 	quiet := func() {
-		if r.quiet(moves); moves && r.connections.Portable() {
+		if r.quiet(moves); (moves || s.Unasked && r.held) && r.connections.Portable() {
 			r.connections.Pack()
 		}
 	}
-	if ifIdle {
+	if s.IfIdle {
 		quiet = func() { r.quietIfIdle(callOff) }
 	}
 	return r.Cut(ctx, sync.OnceFunc(quiet), beside)

@@ -175,7 +175,8 @@ func (h Head) Has(k Kept) bool {
 // Ended reports whether it is certain that no instance carries on from that epoch of an actor.
 func (t *Table) Ended(ctx context.Context, id string, epoch uint64) bool {
 	h, err := t.Get(ctx, id)
-	return err == nil && (h.State != Active || slices.ContainsFunc(h.Losses, func(l Loss) bool { return l.Epoch >= epoch }))
+	waits := h.State == Suspended && h.Due && h.RollbackID == 0 && h.Spec.DurableConnections
+	return err == nil && (h.State != Active && !waits || slices.ContainsFunc(h.Losses, func(l Loss) bool { return l.Epoch >= epoch }))
 }
 
 // Respec replaces an actor's spec with what change makes of its head, which may be called several times. Its owner carries on.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # connections.md: when a program exits the far end "gets all that was sent, and the end. The exit is recorded after that".
-# A job sends 2.5 MB to a busy server, closes and exits. Its host dies while Stet flushes. The actor is then "exited" with code 0, and the server is reset halfway.
-# Cause: routine cuts go on during Set.Flush (relay/flush.go), and commit the exit without the bytes that have yet to leave.
+# A job sends 2.5 MB to a busy server, closes and exits. Its host dies while Stet flushes. The actor is then "exited" with code 0, and the server gets half.
+# Cause: routine cuts go on during Set.Flush (relay/flush.go), and commit the exit without the bytes that have yet to leave. Without an egress node the connection dies with the host.
 source "$(dirname "$0")/../lib.sh"
 source "$(dirname "$0")/../outside.sh"
 
@@ -18,7 +18,7 @@ while True:
 ' "$WORK/go" >"$WORK/mock" 2>&1 &
 within 20 grep -q listening "$WORK/mock" || broken "the mock does not listen"
 
-up_with_outside
+up --port 0 --workers 2 --direct --egress-netns /proc/$near/ns/net --resolvers 198.51.100.2
 stet run --name a --outbound 198.51.100.2 -- python3 -uc '
 import os, socket, time
 while not os.path.exists("begin"): time.sleep(0.1)
