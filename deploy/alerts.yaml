@@ -29,6 +29,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} actors wait to run; 'stet ls' says why."
+      - alert: StetActorsUnrestorable
+        expr: stet_actors_unrestorable > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} actors cannot be restored, so their work is at risk; 'stet status' says why."
       - alert: StetNoLeader
         expr: absent(stet_controller_leads == 1)
         for: 1m

@@ -337,8 +337,10 @@ func TestAFollowerThatFailsEveryRebuildStillCommitsItsCut(t *testing.T) {
 	turn, before := a.ahead()
 	a.wipe(before.Node)
 	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation && now.State == "pending" })
+	awaitUnrestorable(a.c, 1)
 	must(t, os.Remove(dir))
 	must(t, os.MkdirAll(dir, 0o700)) // A rebuild may have made it.
+	awaitUnrestorable(a.c, 0)
 	if now := a.awaitFailover(before); now.RestoredFrom <= before.Generation || turnOf(t, a.Agent) < turn {
 		t.Errorf("its follower had turn %d, beyond generation %d, and now: %+v", turn, before.Generation, now)
 	}

@@ -126,3 +126,19 @@ func TestOnlyNewKindsOfSandboxedWorkAreTried(t *testing.T) {
 		t.Errorf("of %d cuts, %d were tried in a sandbox and %d without", cuts, trials("a"), trials("plain"))
 	}
 }
+
+// awaitUnrestorable returns once the status and the alerts' metric count so many actors that cannot be restored.
+func awaitUnrestorable(c *localtest.Cluster, want int) {
+	c.Eventually(func() error {
+		shown, _ := c.Try("status")
+		var metrics string
+		for i := range 3 {
+			own, _ := c.Try("node", "metrics", fmt.Sprint("controller-", i+1))
+			metrics += own
+		}
+		if strings.Contains(shown, "that cannot be restored") != (want > 0) || !strings.Contains(metrics, fmt.Sprintln("\nstet_actors_unrestorable", want)) {
+			return fmt.Errorf("%d actors cannot be restored, and the status and the metrics are:\n%s%s", want, shown, metrics)
+		}
+		return nil
+	})
+}

@@ -60,7 +60,7 @@ func (*OverviewRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_overview_proto_rawDescGZIP(), []int{0}
 }
 
-// A Risk sums up running actors.
+// A Risk sums up the actors that run or should.
 type Risk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ages of their last committed cuts, added up and at most: what a death would undo now.
@@ -69,7 +69,9 @@ type Risk struct {
 	// The longest among their last pauses.
 	Pause *durationpb.Duration `protobuf:"bytes,3,opt,name=pause,proto3" json:"pause,omitempty"`
 	// How many of them cannot be saved at present.
-	Blocked       uint32 `protobuf:"varint,4,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked uint32 `protobuf:"varint,4,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// How many actors should run, and have failed to be restored at least twice. All that their processes hold is at risk.
+	Unrestorable  uint32 `protobuf:"varint,5,opt,name=unrestorable,proto3" json:"unrestorable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Risk) GetPause() *durationpb.Duration {
 func (x *Risk) GetBlocked() uint32 {
 	if x != nil {
 		return x.Blocked
+	}
+	return 0
+}
+
+func (x *Risk) GetUnrestorable() uint32 {
+	if x != nil {
+		return x.Unrestorable
 	}
 	return 0
 }
@@ -287,12 +296,13 @@ var File_stet_v1_overview_proto protoreflect.FileDescriptor
 const file_stet_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x16stet/v1/overview.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"\x11\n" +
-	"\x0fOverviewRequest\"\xb9\x01\n" +
+	"\x0fOverviewRequest\"\xdd\x01\n" +
 	"\x04Risk\x123\n" +
 	"\aunsaved\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aunsaved\x121\n" +
 	"\x06oldest\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06oldest\x12/\n" +
 	"\x05pause\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x18\n" +
-	"\ablocked\x18\x04 \x01(\rR\ablocked\"T\n" +
+	"\ablocked\x18\x04 \x01(\rR\ablocked\x12\"\n" +
+	"\funrestorable\x18\x05 \x01(\rR\funrestorable\"T\n" +
 	"\fNodeOverview\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.stet.v1.NodeR\x04node\x12!\n" +
 	"\x04risk\x18\x02 \x01(\v2\r.stet.v1.RiskR\x04risk\"\x91\x04\n" +

@@ -132,7 +132,7 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 		}
 		if req.Msg.Pending {
 			done, err := Settled(v)
-			return done || v.State == placement.StatePending, err
+			return done || waitsToRun(v), err
 		}
 		if req.Msg.Attached && v.Paused {
 			return Settled(v)
@@ -144,7 +144,9 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 	}
 	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: rs.routeOf(v), Age: AgeOf(v)}
 	if v.State != placement.StateRunning && !runsUntilSaved(v) {
-		res.Rest = string(v.State)
+		if res.Rest = string(v.State); waitsToRun(v) {
+			res.Rest = string(placement.StatePending)
+		}
 		if req.Msg.Reader && err == nil {
 			rs.t.look(func(now time.Duration) { res.Reader, err = rs.t.sched.Reader(now) })
 			if err != nil {
@@ -155,6 +157,11 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 		}
 	}
 	return connect.NewResponse(res), err
+}
+
+// waitsToRun reports whether no start of an actor is under way that is worth waiting for.
+func waitsToRun(v placement.View) bool {
+	return v.State == placement.StatePending || v.State == placement.StateStarting && v.Unrestorable
 }
 
 // runsUntilSaved reports whether an actor's move cannot get to its last cut for want of the store. Calls do not wait for such a move.

@@ -212,3 +212,6 @@ func (tx Tx) Evict(worker string, how placement.Kind) { tx.t.sched.Evict(worker,
 
 // Forget removes a worker, unless its lease has yet to end.
 func (tx Tx) Forget(worker string) bool { return tx.t.sched.Forget(worker) }
+
+// Unrestorable counts the actors whose restores keep failing.
+func (s State) Unrestorable() int { return s.t.sched.Unrestorable() }

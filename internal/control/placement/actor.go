@@ -206,6 +206,8 @@ type actor struct {
 	failedRestart Result
 	// awaitsUntil is when a new actor stops waiting for a worker that is away.
 	awaitsUntil time.Duration
+	// failedStarts counts those since it last ran that a worker has tried in vain.
+	failedStarts int
 	// reason says why it waits, and lastError how the last command failed.
 	reason, lastError string
 }
@@ -317,7 +319,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		delete(s.unseen, a)
 		delete(s.bound, a)
 		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
-		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
+		a.failures, a.failedStarts, a.failedOn, a.badCommand, a.startedAt = 0, 0, nil, false, s.now
 		a.pace, a.homeless, a.offeredAt = working, false, 0
 		s.hold(a, nil)
 		s.leave(a, nil)

@@ -341,6 +341,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		a.lastError = a.reason
 		if r.Outcome == Unanswered {
 			c.worker.node.shunUntil = s.now + patience
+		} else if c.Kind == Start {
+			a.failedStarts++
 		}
 	}
 	switch {

@@ -103,7 +103,7 @@ func (s *Scheduler) suspendAgain(a *actor, why spec.Rest) {
 // beginUndo decides that a restart's program cannot be run. That is stored first, so that a later leader knows to look at the head.
 func (s *Scheduler) beginUndo(a *actor, failure Result) {
 	a.Undoing, a.failedRestart = true, Result{Outcome: failure.Outcome, Error: failure.Error}
-	a.RestartedIn, a.failures, a.failedOn, a.reason = 0, 0, nil, ""
+	a.RestartedIn, a.failures, a.failedStarts, a.failedOn, a.reason = 0, 0, 0, nil, ""
 	s.save(a)
 }
 

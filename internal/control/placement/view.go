@@ -43,6 +43,8 @@ type View struct {
 	// Failures counts the steps that have failed in a row.
 	Failures   int
 	BadCommand bool
+	// Unrestorable says that it should run, and that its restores keep failing.
+	Unrestorable bool
 	// Unread says that the store does not answer for its head. A pending actor may then run unreported.
 	Unread bool
 	// ExitCode is that of the last exit that this term has read.
@@ -86,7 +88,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 		Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
 	}
 	t := s.tally(a)
-	if v.State = s.stateOf(t); t.under != nil {
+	if v.State, v.Unrestorable = s.stateOf(t), t.unrestorable; t.under != nil {
 		v.Node = t.under.node.Name
 	}
 	switch {
@@ -113,10 +115,12 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 type tally struct {
 	state State
 	under *tenure
+	// unrestorable says that it has run before, and that several starts have failed since. Its state changes with each further one.
+	unrestorable bool
 }
 
 func (s *Scheduler) tally(a *actor) tally {
-	t, c := tally{StatePending, cmp.Or(a.at, a.holder)}, a.command
+	t, c := tally{StatePending, cmp.Or(a.at, a.holder), a.Started && a.Phase == Running && a.failedStarts > 1}, a.command
 	if c != nil && c.Kind == Start {
 		t.under = c.worker
 	}
@@ -165,6 +169,16 @@ func (s *Scheduler) Census(now time.Duration) map[State]int {
 		counts[s.stateOf(t)] += n
 	}
 	return counts
+}
+
+// Unrestorable counts the actors that should run, and whose restores keep failing.
+func (s *Scheduler) Unrestorable() (count int) {
+	for t, n := range s.census {
+		if t.unrestorable {
+			count += n
+		}
+	}
+	return count
 }
 
 // Unindexed counts the actors that were found and not yet adopted, those among them whose head has not

@@ -54,6 +54,7 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 	}
 	res := &v1.OverviewResponse{States: map[string]uint32{}, Risk: &v1.Risk{}}
 	svc.term.Read(func(s leader.State) {
+		res.Risk.Unrestorable = uint32(s.Unrestorable())
 		short := s.Shortage()
 		res.MemoryMissingBytes, res.ZoneMemoryMissingBytes = short.Pending, short.Zones
 		for state, count := range s.Census() {

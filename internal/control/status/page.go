@@ -21,7 +21,7 @@ const maxNodes = 100
 var pageText string
 
 var page = template.Must(template.New("").Funcs(template.FuncMap{
-	"problem": Problem, "span": Span, "bytes": size, "shortages": Shortages,
+	"problem": Problem, "span": Span, "atRisk": AtRisk, "bytes": size, "shortages": Shortages,
 }).Parse(pageText))
 
 // Span writes a duration to two or three digits, or as "-" if it is unset.

@@ -3,6 +3,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,11 +19,20 @@ const MaxActors = 50
 // Add returns the risk of two groups of actors together. Either may be nil.
 func Add(a, b *v1.Risk) *v1.Risk {
 	return &v1.Risk{
-		Unsaved: durationpb.New(a.GetUnsaved().AsDuration() + b.GetUnsaved().AsDuration()),
-		Oldest:  durationpb.New(max(a.GetOldest().AsDuration(), b.GetOldest().AsDuration())),
-		Pause:   durationpb.New(max(a.GetPause().AsDuration(), b.GetPause().AsDuration())),
-		Blocked: a.GetBlocked() + b.GetBlocked(),
+		Unsaved:      durationpb.New(a.GetUnsaved().AsDuration() + b.GetUnsaved().AsDuration()),
+		Oldest:       durationpb.New(max(a.GetOldest().AsDuration(), b.GetOldest().AsDuration())),
+		Pause:        durationpb.New(max(a.GetPause().AsDuration(), b.GetPause().AsDuration())),
+		Blocked:      a.GetBlocked() + b.GetBlocked(),
+		Unrestorable: a.GetUnrestorable() + b.GetUnrestorable(),
 	}
+}
+
+// AtRisk says how much work could be lost.
+func AtRisk(r *v1.Risk) string {
+	if r.GetUnrestorable() == 0 {
+		return Span(r.GetUnsaved())
+	}
+	return fmt.Sprintf("%s, and the processes of %d that cannot be restored", Span(r.Unsaved), r.Unrestorable)
 }
 
 // Problem says what is wrong with an actor, or returns "".
