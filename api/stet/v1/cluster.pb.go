@@ -2093,6 +2093,104 @@ func (x *AnnounceResponse) GetLeaderVersion() uint32 {
 	return 0
 }
 
+type ListAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the list which the worker has.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAddressesRequest) Reset() {
+	*x = ListAddressesRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAddressesRequest) ProtoMessage() {}
+
+func (x *ListAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAddressesRequest.ProtoReflect.Descriptor instead.
+func (*ListAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListAddressesRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type ListAddressesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Left out if the digest is the request's.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAddressesResponse) Reset() {
+	*x = ListAddressesResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAddressesResponse) ProtoMessage() {}
+
+func (x *ListAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAddressesResponse.ProtoReflect.Descriptor instead.
+func (*ListAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListAddressesResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ListAddressesResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type RejoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PeerUrl       string                 `protobuf:"bytes,1,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
@@ -2102,7 +2200,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2212,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2225,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -2147,7 +2245,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2257,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2270,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -2190,7 +2288,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2300,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2313,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 type Route struct {
@@ -2240,7 +2338,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2350,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2363,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Route) GetId() string {
@@ -2337,7 +2435,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2447,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2460,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -2404,7 +2502,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2514,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2527,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -2483,7 +2581,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2593,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[32]
+	mi := &file_stet_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2606,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResizeRequest) GetId() string {
@@ -2528,7 +2626,7 @@ type ResizeResponse struct {
 
 func (x *ResizeResponse) Reset() {
 	*x = ResizeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2638,7 @@ func (x *ResizeResponse) String() string {
 func (*ResizeResponse) ProtoMessage() {}
 
 func (x *ResizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[33]
+	mi := &file_stet_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2651,7 @@ func (x *ResizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeResponse.ProtoReflect.Descriptor instead.
 func (*ResizeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ResizeResponse) GetOutgrown() bool {
@@ -2578,7 +2676,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2688,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[34]
+	mi := &file_stet_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2701,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -2642,7 +2740,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2752,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[35]
+	mi := &file_stet_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2765,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type AdmitLabelRequest struct {
@@ -2680,7 +2778,7 @@ type AdmitLabelRequest struct {
 
 func (x *AdmitLabelRequest) Reset() {
 	*x = AdmitLabelRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2790,7 @@ func (x *AdmitLabelRequest) String() string {
 func (*AdmitLabelRequest) ProtoMessage() {}
 
 func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[36]
+	mi := &file_stet_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2803,7 @@ func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
 func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AdmitLabelRequest) GetName() string {
@@ -2723,7 +2821,7 @@ type AdmitLabelResponse struct {
 
 func (x *AdmitLabelResponse) Reset() {
 	*x = AdmitLabelResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2833,7 @@ func (x *AdmitLabelResponse) String() string {
 func (*AdmitLabelResponse) ProtoMessage() {}
 
 func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[37]
+	mi := &file_stet_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2846,7 @@ func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
 func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 type LocateResponse struct {
@@ -2770,7 +2868,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2880,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[38]
+	mi := &file_stet_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2893,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -2878,7 +2976,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2988,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[39]
+	mi := &file_stet_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3110,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[40]
+	mi := &file_stet_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3122,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[40]
+	mi := &file_stet_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3180,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[41]
+	mi := &file_stet_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3192,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[41]
+	mi := &file_stet_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3439,12 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x10AnnounceResponse\x12\x1a\n" +
 	"\bsuspects\x18\x01 \x03(\tR\bsuspects\x12!\n" +
 	"\findex_serial\x182 \x01(\x04R\vindexSerial\x12%\n" +
-	"\x0eleader_version\x18\x02 \x01(\rR\rleaderVersion\"*\n" +
+	"\x0eleader_version\x18\x02 \x01(\rR\rleaderVersion\".\n" +
+	"\x14ListAddressesRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\"M\n" +
+	"\x15ListAddressesResponse\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +
@@ -3391,7 +3494,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
 	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12+\n" +
-	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\xd2\x04\n" +
+	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\xa2\x05\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12<\n" +
 	"\aContest\x12\x17.stet.v1.ContestRequest\x1a\x18.stet.v1.ContestResponse\x12J\n" +
@@ -3401,7 +3504,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
-	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
+	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x12N\n" +
+	"\rListAddresses\x12\x1d.stet.v1.ListAddressesRequest\x1a\x1e.stet.v1.ListAddressesResponse\x129\n" +
 	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xbd\x06\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
@@ -3433,7 +3537,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -3463,102 +3567,106 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*AuthenticateResponse)(nil),   // 25: stet.v1.AuthenticateResponse
 	(*AnnounceRequest)(nil),        // 26: stet.v1.AnnounceRequest
 	(*AnnounceResponse)(nil),       // 27: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),          // 28: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),         // 29: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),     // 30: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                  // 31: stet.v1.Route
-	(*WatchRoutesResponse)(nil),    // 32: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),          // 33: stet.v1.LocateRequest
-	(*ResizeRequest)(nil),          // 34: stet.v1.ResizeRequest
-	(*ResizeResponse)(nil),         // 35: stet.v1.ResizeResponse
-	(*DozeRequest)(nil),            // 36: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 37: stet.v1.DozeResponse
-	(*AdmitLabelRequest)(nil),      // 38: stet.v1.AdmitLabelRequest
-	(*AdmitLabelResponse)(nil),     // 39: stet.v1.AdmitLabelResponse
-	(*LocateResponse)(nil),         // 40: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 41: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 42: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 43: stet.v1.Report.Stuck
-	nil,                            // 44: stet.v1.FollowRequest.FollowersEntry
-	nil,                            // 45: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 46: stet.v1.Actor
-	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
-	(*CheckpointRequest)(nil),      // 48: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 49: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 50: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 51: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 52: stet.v1.ExecResponse
-	(*Record)(nil),                 // 53: stet.v1.Record
+	(*ListAddressesRequest)(nil),   // 28: stet.v1.ListAddressesRequest
+	(*ListAddressesResponse)(nil),  // 29: stet.v1.ListAddressesResponse
+	(*RejoinRequest)(nil),          // 30: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 31: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 32: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 33: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 34: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 35: stet.v1.LocateRequest
+	(*ResizeRequest)(nil),          // 36: stet.v1.ResizeRequest
+	(*ResizeResponse)(nil),         // 37: stet.v1.ResizeResponse
+	(*DozeRequest)(nil),            // 38: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 39: stet.v1.DozeResponse
+	(*AdmitLabelRequest)(nil),      // 40: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 41: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 42: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 43: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 44: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 45: stet.v1.Report.Stuck
+	nil,                            // 46: stet.v1.FollowRequest.FollowersEntry
+	nil,                            // 47: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 48: stet.v1.Actor
+	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
+	(*CheckpointRequest)(nil),      // 50: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 51: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 52: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 53: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 54: stet.v1.ExecResponse
+	(*Record)(nil),                 // 55: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	7,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
 	7,  // 2: stet.v1.RenewRequest.changes:type_name -> stet.v1.Report
-	41, // 3: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	41, // 4: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	41, // 5: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	42, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	41, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	43, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	43, // 3: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	43, // 4: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	43, // 5: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	44, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	43, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	45, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 9: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 10: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	44, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	46, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
 	1,  // 12: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	7,  // 13: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	46, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	45, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	31, // 16: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	31, // 17: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	47, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	48, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	47, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	33, // 16: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	33, // 17: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	49, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
 	2,  // 19: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
 	3,  // 20: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
 	5,  // 21: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
-	30, // 22: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	33, // 23: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	36, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	38, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	32, // 22: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	35, // 23: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	38, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	40, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
 	24, // 26: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
 	26, // 27: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	28, // 28: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	10, // 29: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	11, // 30: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	12, // 31: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	15, // 32: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	17, // 33: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	19, // 34: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	13, // 35: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
-	22, // 36: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	8,  // 37: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	34, // 38: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
-	48, // 39: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	49, // 40: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	50, // 41: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	50, // 42: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 43: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 44: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	32, // 45: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	40, // 46: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	37, // 47: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	39, // 48: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	25, // 49: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	27, // 50: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	29, // 51: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	21, // 52: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	21, // 53: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	21, // 54: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	16, // 55: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	18, // 56: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	20, // 57: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	14, // 58: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
-	23, // 59: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 60: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	35, // 61: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
-	51, // 62: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	52, // 63: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	53, // 64: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	53, // 65: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	43, // [43:66] is the sub-list for method output_type
-	20, // [20:43] is the sub-list for method input_type
+	28, // 28: stet.v1.ControlService.ListAddresses:input_type -> stet.v1.ListAddressesRequest
+	30, // 29: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	10, // 30: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	11, // 31: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	12, // 32: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	15, // 33: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	17, // 34: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	19, // 35: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	13, // 36: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
+	22, // 37: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 38: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	36, // 39: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
+	50, // 40: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	51, // 41: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	52, // 42: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	52, // 43: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 44: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 45: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	34, // 46: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	42, // 47: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	39, // 48: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	41, // 49: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 50: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 51: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 52: stet.v1.ControlService.ListAddresses:output_type -> stet.v1.ListAddressesResponse
+	31, // 53: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 54: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 55: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 56: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 57: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 58: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 59: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 60: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 61: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 62: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	37, // 63: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
+	53, // 64: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	54, // 65: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	55, // 66: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	55, // 67: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	44, // [44:68] is the sub-list for method output_type
+	20, // [20:44] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -3571,14 +3679,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[39].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -65,6 +65,7 @@ func Handler(c Config) http.Handler {
 	allow(api.GatewayServiceListGatewaysProcedure, leader, pki.Worker)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceContestProcedure, leader, pki.Worker)
+	allow(api.ControlServiceListAddressesProcedure, leader, pki.Worker)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAdmitLabelProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)

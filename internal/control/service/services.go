@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -73,6 +74,7 @@ type calls struct {
 	drainService
 	imageService
 	nodeService
+	*addressService
 	tokenService
 	*quotaService
 	leader.Leases
@@ -119,7 +121,8 @@ func Start(t *leader.Term, config Config) *Services {
 
 	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
-		nodeService: nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t, describer},
+		addressService: &addressService{source: nodes, seen: map[string]time.Time{}},
+		nodeService:    nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t, describer},
 		createService: creator, keyService: keys, feedService: feedService{t, config.Store},
 		exportService: exportService{config, creator, keys, newShares("exports and imports", maxTransfers), &keylock.Map{}},
 		updateService: updateService{t, repo, describer, losses, checkpoints},

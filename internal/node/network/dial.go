@@ -38,7 +38,7 @@ func (n *Node) DialOut(ctx context.Context, _, address string) (net.Conn, error)
 	for _, addr := range addrs {
 		addr = addr.Unmap()
 		isOwn := func(a net.Addr) bool { ip, ok := a.(*net.IPNet); return ok && ip.IP.Equal(addr.AsSlice()) }
-		if !n.config.Permits(addr) || slices.ContainsFunc(own, isOwn) {
+		if !n.permits(addr) || slices.ContainsFunc(own, isOwn) {
 			err = fmt.Errorf("actors may not reach %s, and so neither may a pull: allow it on the workers, or import the image", host)
 			continue
 		}

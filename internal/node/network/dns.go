@@ -41,6 +41,8 @@ type Resolver struct {
 	guards   sync.Map // From the same to its [Guard].
 	// held has the clients whose rules only an earlier worker knew. Their queries wait. It does not change.
 	held map[string]hold
+	// hides, unless nil, picks the addresses that no client is told.
+	hides func(netip.Addr) bool
 }
 
 // A hold lasts until its context ends.
@@ -89,7 +91,7 @@ func (n *Node) serveDNS(restricted []int) (r *Resolver, err error) {
 		held[slotAddr(slot).String()] = h
 	}
 	for _, port := range []uint16{workerPort, 0} {
-		r = &Resolver{from: n.ns, upstream: n.config.Resolvers, busy: fair.Places{Total: WorkerQueries}, held: held}
+		r = &Resolver{from: n.ns, upstream: n.config.Resolvers, busy: fair.Places{Total: WorkerQueries}, held: held, hides: n.hides}
 		if r, err = serveDNS(n.ns, netip.AddrPortFrom(gateway, port), r); !errors.Is(err, unix.EADDRINUSE) {
 			break
 		}
@@ -175,9 +177,13 @@ func (r *Resolver) resolve(client, proto string, query *dns.Msg) *dns.Msg {
 }
 
 func (r *Resolver) relay(proto string, query *dns.Msg) *dns.Msg {
-	return askInTurn(r.servers(), query, func(ctx context.Context, server netip.AddrPort) (net.Conn, error) {
+	reply := askInTurn(r.servers(), query, func(ctx context.Context, server netip.AddrPort) (net.Conn, error) {
 		return DialFrom(ctx, r.from, proto, server)
 	})
+	if r.hides != nil {
+		censor(reply, r.hides)
+	}
+	return reply
 }
 
 type serverDialer func(context.Context, netip.AddrPort) (net.Conn, error)

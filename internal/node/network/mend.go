@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/nftables"
@@ -13,7 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// keepRules puts the tables back when something else removes them, as a firewall's "flush ruleset" does. Stop ends that.
+// keepRules puts the tables back when something else removes or changes them, as a firewall's "flush ruleset" does. Stop ends that.
 func (n *Node) keepRules() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -34,38 +36,90 @@ func (n *Node) keepRules() (stop func()) {
 
 // takeOverRules replaces those of an earlier process, in the calling thread's namespace.
 func (n *Node) takeOverRules() error {
-	if has, err := listTables(); err == nil && has(table()) && n.installRules(table()) == nil {
-		return nil
+	names, err := listTables()
+	if err != nil {
+		return err
 	}
-	return n.installAll()
+	for slot := range n.taken { // Their rules stay until their actors' are known.
+		if slices.Contains(names, linkName(slot)) {
+			n.tables[linkName(slot)] = digest{}
+		}
+	}
+	if !slices.Contains(names, table().Name) || n.installRules(table()) != nil {
+		err = n.installAll()
+	}
+	return errors.Join(err, n.removeStrays())
 }
 
 func (n *Node) mendRules() error {
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
 	return Enter(n.ns, func() error {
-		has, err := listTables()
-		if err != nil {
+		version, err := rulesetVersion()
+		if err != nil || version == n.mended {
 			return err
 		}
-		if !has(table()) || !has(timeoutTable()) {
-			slog.Warn("something has removed a table of Stet's from nftables: putting it back")
-			return n.installAll()
+		if !n.intact(table()) || !n.intact(timeoutTable()) {
+			slog.Warn("something has removed or changed a table of Stet's in nftables: putting it back")
+			err = n.installAll()
 		}
 		for slot, r := range n.restricted {
-			if !has(linkTable(slot)) {
-				err = errors.Join(err, r.install(slot))
+			if !n.intact(linkTable(slot)) {
+				err = errors.Join(err, n.install(slot, r))
 			}
+		}
+		if err = errors.Join(err, n.removeStrays()); err == nil {
+			n.mended = version
 		}
 		return err
 	})
 }
 
-func listTables() (has func(*nftables.Table) bool, _ error) {
+// commit sends a batch that makes the tables, and notes how they then are.
+func (n *Node) commit(conn *nftables.Conn, tables ...*nftables.Table) error {
+	if err := conn.Flush(); err != nil {
+		return err
+	}
+	for _, t := range tables {
+		n.tables[t.Name], _ = digestOf(t.Name) // A wrong one has the table made again.
+	}
+	return nil
+}
+
+func (n *Node) intact(t *nftables.Table) bool {
+	now, err := digestOf(t.Name)
+	return err == nil && now != digest{} && now == n.tables[t.Name]
+}
+
+// listTables returns the names of Stet's.
+func listTables() (names []string, _ error) {
 	tables, err := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyINet)
-	return func(want *nftables.Table) bool {
-		return slices.ContainsFunc(tables, func(t *nftables.Table) bool { return t.Name == want.Name })
-	}, err
+	for _, t := range tables {
+		if t.Name == table().Name || strings.HasPrefix(t.Name, linkPrefix) {
+			names = append(names, t.Name)
+		}
+	}
+	return names, err
+}
+
+// removeStrays removes the tables that a saved ruleset has brought back, of links that are gone.
+func (n *Node) removeStrays() error {
+	return removeTables(func(name string) bool {
+		_, known := n.tables[name]
+		_, err := strconv.Atoi(strings.TrimPrefix(name, linkPrefix))
+		return !known && err == nil
+	})
+}
+
+func removeTables(pick func(name string) bool) error {
+	names, err := listTables()
+	conn := new(nftables.Conn)
+	for _, name := range names {
+		if pick(name) {
+			conn.DelTable(conn.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: name}))
+		}
+	}
+	return errors.Join(err, conn.Flush())
 }
 
 // installAll installs every table. The worker's comes last, as it lets traffic through,
@@ -75,7 +129,7 @@ func (n *Node) installAll() error {
 	witness := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: linkPrefix + "mending"})
 	err := errors.Join(conn.Flush(), n.closeUnknown())
 	for slot, r := range n.restricted {
-		err = errors.Join(err, r.install(slot))
+		err = errors.Join(err, n.install(slot, r))
 	}
 	if err != nil {
 		return err

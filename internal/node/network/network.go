@@ -8,6 +8,7 @@
 package network
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Config struct {
 	Allow []netip.Prefix
 	// Deny lists further ranges that they may not reach. It beats Allow.
 	Deny []netip.Prefix
+	// Nodes has the addresses of the cluster's nodes. Actors reach one only if Allow has it as a range of its own.
+	Nodes []netip.Addr
 	// Resolvers answer actors' DNS queries. Empty means the host's.
 	Resolvers []netip.AddrPort
 	// Intercept has actors' TCP connections wait for the worker: see Node.Intercept.
@@ -77,6 +80,11 @@ type Node struct {
 	restricting sync.Mutex
 	// restricted holds the slots that have rules of their own.
 	restricted map[int]restriction
+	// tables has those that should exist, by name, as they were made. Mended is the last rulesetVersion at which all were so.
+	tables map[string]digest
+	mended uint32
+	// nodes has the closed ones of Config.Nodes, in order.
+	nodes atomic.Pointer[[]netip.Addr]
 
 	opening sync.Mutex
 	// opened holds the slots that this process has opened, and whose restrictions it therefore knows.
@@ -96,9 +104,11 @@ type Link struct {
 	Name  string
 	Index int
 
-	node                *Node
-	slot                int
-	restricted, relayed atomic.Bool
+	node    *Node
+	slot    int
+	relayed atomic.Bool
+	// unchecked is its group once it is restricted, or 0.
+	unchecked atomic.Uint32
 }
 
 // Open turns on forwarding, installs the rules, starts answering DNS and finds
@@ -109,15 +119,16 @@ func Open(c Config) (*Node, error) {
 	}
 	n := &Node{
 		config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, restricted: map[int]restriction{},
-		opened: map[int]bool{}, next: rand.N(slots),
+		opened: map[int]bool{}, tables: map[string]digest{}, next: rand.N(slots),
 	}
+	n.setNodes(c.Nodes)
 	links, err := n.list()
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)
 	}
 	var restricted []int
 	for slot, link := range links {
-		if n.links[link.Alias], n.taken[slot] = slot, true; link.Group == groupOf(unchecked(slot)) {
+		if n.links[link.Alias], n.taken[slot] = slot, true; addrOf(link.Group).IsMulticast() {
 			restricted = append(restricted, slot)
 		}
 	}
@@ -323,7 +334,7 @@ func (n *Node) Close() error {
 	n.stopKeeping()
 	links, err := n.list()
 	if err == nil && len(links) == 0 {
-		err = Enter(n.ns, removeRules)
+		err = Enter(n.ns, func() error { return removeTables(func(string) bool { return true }) })
 	}
 	return errors.Join(err, n.release())
 }
@@ -349,17 +360,18 @@ func (l *Link) Open() error {
 }
 
 func (l *Link) openLocked() error {
-	group := slotAddr(l.slot)
-	if l.restricted.Load() {
-		group = unchecked(l.slot)
-	}
+	group := cmp.Or(l.unchecked.Load(), groupOf(slotAddr(l.slot)))
 	l.node.opened[l.slot] = true
 	return l.Netlink(func(h *netlink.Handle, link netlink.Link) error {
-		return h.LinkSetGroup(link, int(groupOf(group)))
+		return h.LinkSetGroup(link, int(group))
 	})
 }
 
 func groupOf(addr netip.Addr) uint32 { return binary.NativeEndian.Uint32(addr.AsSlice()) }
+
+func addrOf(group uint32) netip.Addr {
+	return netip.AddrFrom4([4]byte(binary.NativeEndian.AppendUint32(nil, group)))
+}
 
 func linkName(slot int) string { return linkPrefix + strconv.Itoa(slot) }
 

@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,8 +22,9 @@ func linkTable(slot int) *nftables.Table {
 
 // unchecked is the group of a link that is restricted, and so the source that the worker's rules give to its packets.
 // Like spoiled it is a multicast address. Only the link's own table replaces it, so nothing passes without that.
-func unchecked(slot int) netip.Addr {
-	addr := slotAddr(slot).As4()
+// Each restriction has another serial, so nothing passes with a saved copy of an earlier one's table either.
+func unchecked(serial int) netip.Addr {
+	addr := slotAddr(serial).As4()
 	addr[0] = spoiled.As4()[0]
 	return netip.AddrFrom4(addr)
 }
@@ -29,12 +32,22 @@ func unchecked(slot int) netip.Addr {
 // Restrict refuses all that the actor sends outside the ranges and the named addresses, and with neither its DNS queries too.
 // It reaches no name server at a named address but the worker's. The worker's own rules still hold within them all.
 func (l *Link) Restrict(allow []netip.Prefix, named ...netip.Addr) error {
-	n, r := l.node, restriction{l.Index, allow, named, l.relayed.Load(), l.node.interceptor != nil}
+	n, r := l.node, restriction{allow: allow, named: named, relayed: l.relayed.Load(), intercepted: l.node.interceptor != nil}
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
-	n.restricted[l.slot] = r
-	l.restricted.Store(true)
-	if err := Enter(n.ns, func() error { return r.install(l.slot) }); err != nil {
+	err := l.Netlink(func(h *netlink.Handle, _ netlink.Link) error {
+		link, err := h.LinkByIndex(l.Index)
+		if r.serial = rand.N(slots); err == nil && addrOf(link.Attrs().Group).IsMulticast() {
+			r.serial = int(binary.BigEndian.Uint16(addrOf(link.Attrs().Group).AsSlice()[2:])) + 1
+		}
+		return err
+	})
+	if err == nil {
+		n.restricted[l.slot] = r
+		l.unchecked.Store(groupOf(unchecked(r.serial)))
+		err = Enter(n.ns, func() error { return n.install(l.slot, r) })
+	}
+	if err != nil {
 		return fmt.Errorf("restrict outbound traffic: %w", err)
 	}
 	n.dns.release(l.slot)
@@ -81,17 +94,18 @@ func (n *Node) relaysOnly(id string) bool {
 	return n.restricted[slot].relayed
 }
 
-// A restriction is what the actor behind the link with that index may reach.
+// A restriction is what the actor behind a link may reach.
 type restriction struct {
-	link  int
-	allow []netip.Prefix
-	named []netip.Addr
+	// serial follows that of the link's group before.
+	serial int
+	allow  []netip.Prefix
+	named  []netip.Addr
 	// relayed is as in [Link.Guard], and intercepted says that the worker is asked about each connection.
 	relayed, intercepted bool
 }
 
 // install replaces a slot's table in the calling thread's namespace at once.
-func (r restriction) install(slot int) error {
+func (n *Node) install(slot int, r restriction) error {
 	conn, t := new(nftables.Conn), linkTable(slot)
 	conn.DelTable(conn.AddTable(t))
 	conn.AddTable(t)
@@ -101,12 +115,14 @@ func (r restriction) install(slot int) error {
 		Table: t, Name: "outbound", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: new(*nftables.ChainPriorityRaw + 1),
 	})
 	allowed := conn.AddChain(&nftables.Chain{Table: t, Name: "allowed"})
-	fromLink := slices.Concat(matchMeta(expr.MetaKeyIIF, binary.NativeEndian.AppendUint32(nil, uint32(r.link))...), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4))
+	fromLink := slices.Concat(matchLink(slot), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4))
 	rule := func(chain *nftables.Chain, parts ...exprs) {
 		conn.AddRule(&nftables.Rule{Table: t, Chain: chain, Exprs: slices.Concat(fromLink, slices.Concat(parts...))})
 	}
 	checked := slices.Concat(exprs{&expr.Immediate{Register: 1, Data: slotAddr(slot).AsSlice()}}, setAddr(Source))
-	rule(allowed, MatchAddr(Source, netip.PrefixFrom(unchecked(slot), 32)), checked)
+	for _, serial := range []int{r.serial, r.serial - 1} { // The group changes after the table.
+		rule(allowed, MatchAddr(Source, netip.PrefixFrom(unchecked(serial), 32)), checked)
+	}
 	if len(r.allow)+len(r.named) > 0 {
 		for _, p := range append(slices.Clone(r.allow), netip.PrefixFrom(gateway, 32)) {
 			rule(outbound, MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
@@ -126,7 +142,14 @@ func (r restriction) install(slot int) error {
 	if r.relayed {
 		refuseForwarding(conn, t, fromLink, slotAddr(slot), r.intercepted)
 	}
-	return conn.Flush()
+	return n.commit(conn, t)
+}
+
+// matchLink goes by the name, since nft refuses a saved rule for the index of a link that is gone.
+func matchLink(slot int) exprs {
+	name := make([]byte, unix.IFNAMSIZ)
+	copy(name, linkName(slot))
+	return matchMeta(expr.MetaKeyIIFNAME, name...)
 }
 
 // refuseForwarding lets no packet of a link's leave the host. What the worker relays is addressed to the worker.
@@ -147,10 +170,11 @@ func refuseForwarding(conn *nftables.Conn, t *nftables.Table, fromLink exprs, so
 func (n *Node) unrestrict(slot int) error {
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
-	if _, was := n.restricted[slot]; !was {
+	delete(n.restricted, slot)
+	if _, has := n.tables[linkName(slot)]; !has {
 		return nil
 	}
-	delete(n.restricted, slot)
+	delete(n.tables, linkName(slot))
 	return Enter(n.ns, func() error {
 		conn := new(nftables.Conn)
 		conn.DelTable(conn.AddTable(linkTable(slot)))

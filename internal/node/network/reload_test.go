@@ -6,6 +6,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -115,9 +118,7 @@ func TestRemovingAnActorsOwnTableLetsNothingThrough(t *testing.T) {
 			wantNone("without a worker")
 
 			confine(t, w.Node(t), confined, netip.PrefixFrom(nt.Public, 32))
-			if name == "deleted" { // The worker puts it back.
-				removeOwn()
-			}
+			removeOwn() // The worker puts it back.
 			must(t, nt.Reach(confined, "tcp", echo(t, w.Outside, nt.Public), 10, patience))
 		})
 	}
@@ -169,4 +170,69 @@ func rulesOf(conn *nftables.Conn, table string) (all []*nftables.Rule, _ error) 
 		err = errors.New("no rules")
 	}
 	return all, err
+}
+
+func nft(t *testing.T, ns *os.File, input string, args ...string) (output string) {
+	t.Helper()
+	must(t, network.Enter(ns, func() error {
+		cmd := exec.Command("nft", args...)
+		cmd.Stdin = strings.NewReader(input)
+		out, err := cmd.CombinedOutput()
+		if output = string(out); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}))
+	return output
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("gave up waiting until ", what)
+		}
+	}
+}
+
+func TestASavedRulesetLoadsAndOpensNothingThatWasClosedSince(t *testing.T) {
+	w, confined := nt.NewWorld(t), nt.Namespace(t)
+	config := w.Config()
+	config.Intercept = true
+	node, err := network.Open(config)
+	must(t, err)
+	link, err := node.Connect("confined", confined)
+	must(t, err)
+	must(t, errors.Join(link.Restrict([]netip.Prefix{netip.PrefixFrom(nt.Public, 32)}), link.Open()))
+	durable, err := node.Connect("durable", nt.Namespace(t))
+	must(t, err)
+	_, err = durable.Guard(t.TempDir()+"/lookups", nil, true)
+	must(t, errors.Join(err, durable.Restrict(nil, nt.Public)))
+	saved := "flush ruleset\n" + nft(t, w.Host, "", "list", "ruleset")
+	nft(t, nt.Namespace(t), saved, "-f", "-") // As at a boot, no link exists.
+
+	must(t, errors.Join(link.Restrict(nil), node.Disconnect("durable"), node.Close()))
+	nft(t, w.Host, saved, "-f", "-")
+	send, wantNone := sink(t, w.Outside, nt.Public)
+	send(confined)
+	wantNone("under the saved rules")
+	if w.Node(t); strings.Contains(nft(t, w.Host, "", "list", "tables"), durable.Name+"\n") {
+		t.Error("the table of a link that is gone stays")
+	}
+}
+
+func TestTablesThatAreChangedArePutBack(t *testing.T) {
+	w, confined := nt.NewWorld(t), nt.Namespace(t)
+	node, public, private := w.Node(t), echo(t, w.Outside, nt.Public), echo(t, w.Outside, nt.Private)
+	free := actor(t, node, "free")
+	confine(t, node, confined)
+	stale := "flush ruleset\n" + nft(t, w.Host, "", "list", "ruleset")
+	confine(t, node, confined, netip.PrefixFrom(nt.Public, 32))
+	for _, change := range []string{stale, "flush chain inet stet reach", "flush table inet " + node.Links("confined")["confined"].Name} {
+		nft(t, w.Host, change, "-f", "-")
+		eventually(t, fmt.Sprintf("the rules hold after %.30q", change), func() bool {
+			return nt.Reach(confined, "tcp", public, 10, time.Second) == nil && errors.Is(nt.Reach(free, "tcp", private, 10, time.Second), syscall.ECONNREFUSED)
+		})
+		must(t, node.CloseNodes(nil)) // This waits until the worker has noted its tables.
+	}
 }

@@ -2,9 +2,9 @@ package network
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -26,7 +26,7 @@ func table() *nftables.Table {
 // installRules replaces the table in the calling thread's namespace at once. It removes the table old, and fails if that is missing.
 func (n *Node) installRules(old *nftables.Table) error {
 	c, dns, intercept := n.config, n.dns, n.interceptor
-	conn, err := connForRanges(len(c.Deny) + len(c.Allow))
+	conn, err := connForRanges(len(c.Deny) + len(c.Allow) + len(*n.nodes.Load()))
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,8 @@ func (n *Node) installRules(old *nftables.Table) error {
 	// Before connection tracking, the link's address becomes the source.
 	rule = chain("from-actor", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, *nftables.ChainPriorityRaw)
 	rule(fromActor, matchMeta(expr.MetaKeyIIFGROUP, 0, 0, 0, 0), drop)
-	rule(fromActor, ipv4, exprs{&expr.Meta{Key: expr.MetaKeyIIFGROUP, Register: 1}}, setAddr(Source), accept)
+	addGroupAsSource(chain("source", "", nil, 0))
+	rule(fromActor, ipv4, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "source"}})
 	rule(fromActor, drop)
 	rule(matchMeta(expr.MetaKeyIIFNAME, 'l', 'o', 0), accept)
 	rule(toGateway, drop)
@@ -103,7 +104,11 @@ func (n *Node) installRules(old *nftables.Table) error {
 	rule(fromActor, toGateway, matchConntrack(expr.CtKeySTATUS, translatedDestination), accept)
 	rule(fromActor, refuse)
 
-	policy := chain("policy", "", nil, 0)
+	policy, nodes := chain("reach", "", nil, 0), nodeSet()
+	if err := errors.Join(conn.AddSet(nodes, nil), addAddresses(conn, nodes, *n.nodes.Load())); err != nil {
+		return err
+	}
+	policy(ipv4, matchDestinations(nodes), refuse)
 	for _, v := range c.policy() {
 		listed, err := addRanges(conn, t, v.name, v.to)
 		if err != nil {
@@ -120,7 +125,7 @@ func (n *Node) installRules(old *nftables.Table) error {
 	rule(fromActor, matchState(expr.CtStateBitINVALID), drop)
 	rule(crowded, refuse)
 	rule(fromActor, matchProto(unix.IPPROTO_TCP), matchSYN(), clampMSS)
-	rule(fromActor, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "policy"}})
+	rule(fromActor, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "reach"}})
 	rule(toActor, matchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED), accept)
 	rule(toActor, drop)
 
@@ -129,14 +134,36 @@ func (n *Node) installRules(old *nftables.Table) error {
 		rule(fromActor, ipv4, matchProto(unix.IPPROTO_TCP), matchSYN(),
 			exprs{&expr.Log{Key: 1<<unix.NFTA_LOG_GROUP | 1<<unix.NFTA_LOG_QTHRESHOLD, Group: logGroup, QThreshold: 1}}, drop)
 		rule(matchMark(markPass), ipv4, exprs{&expr.Masq{}})
-		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(matchMark(markRelay), ipv4, exprs{
+		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(matchMark(markRelay), ipv4, matchProto(unix.IPPROTO_TCP), exprs{
 			&expr.Immediate{Register: 1, Data: gateway.AsSlice()},
 			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, intercept.port)},
 			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2},
 		})
 	}
 	rule(fromActor, ipv4, exprs{&expr.Masq{}})
-	return conn.Flush()
+	return n.commit(conn, table(), timeoutTable())
+}
+
+// addGroupAsSource adds the rules that write a link's group, which is an address, into the source.
+// One rule could, but nft cannot read that back, and would refuse a saved copy of the host's whole ruleset.
+func addGroupAsSource(rule func(...exprs)) {
+	ipv4 := matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4)
+	group := func(mask, want []byte) exprs {
+		return exprs{
+			&expr.Meta{Key: expr.MetaKeyIIFGROUP, Register: 1},
+			&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: mask, Xor: make([]byte, 4)}, &expr.Cmp{Register: 1, Data: want},
+		}
+	}
+	for _, base := range []netip.Addr{slotAddr(0), unchecked(0)} {
+		rule(group([]byte{0xff, 0xff, 0, 0}, base.AsSlice()), ipv4, exprs{&expr.Immediate{Register: 1, Data: base.AsSlice()}}, setAddr(Source))
+	}
+	for i := range 16 {
+		bit, others := binary.BigEndian.AppendUint32(nil, 1<<i), binary.BigEndian.AppendUint32(nil, ^uint32(1<<i))
+		rule(group(bit, bit), ipv4, exprs{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Source, Len: 4},
+			&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: others, Xor: bit},
+		}, setAddr(Source))
+	}
 }
 
 // addChain returns a function that adds a rule to a new chain. Hook is nil for one that other rules lead to.
@@ -174,20 +201,6 @@ const (
 	icmpTimeExceeded = 11
 	icmpHeader       = 8
 )
-
-func removeRules() error {
-	conn := new(nftables.Conn)
-	tables, err := conn.ListTablesOfFamily(nftables.TableFamilyINet)
-	if err != nil {
-		return err
-	}
-	for _, t := range tables {
-		if t.Name == table().Name || strings.HasPrefix(t.Name, linkPrefix) {
-			conn.DelTable(t)
-		}
-	}
-	return conn.Flush()
-}
 
 // MatchAddr matches IPv4 packets whose Source or Destination lies in p.
 func MatchAddr(field uint32, p netip.Prefix) []expr.Any {

@@ -16,8 +16,10 @@ import (
 
 // connForRanges returns a connection whose batch has room for so many ranges beside the worker's rules.
 func connForRanges(n int) (*nftables.Conn, error) {
-	const forRules, forEach = 128 << 10, 64
-	return nftables.New(nftables.WithSockOptions(func(c *netlink.Conn) error { return c.SetWriteBuffer(forRules + n*forEach) }))
+	const forRules, forEach, forAnswers = 128 << 10, 64, 1 << 20
+	return nftables.New(nftables.WithSockOptions(func(c *netlink.Conn) error {
+		return errors.Join(c.SetWriteBuffer(forRules+n*forEach), c.SetReadBuffer(forAnswers))
+	}))
 }
 
 // addRanges adds a set of IPv4 ranges, which may overlap. It returns what matches the packets for them.

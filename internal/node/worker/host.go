@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
@@ -129,6 +131,7 @@ func openHost(c Config) (_ *realHost, err error) {
 	if h.lock, err = lockDir(c.Dir, lockPatience); err != nil {
 		return nil, err
 	}
+	c.Network.Nodes, _ = statefile.Load[[]netip.Addr](addressFile(c.Dir)) // Without it, a leader tells.
 	if h.network, err = network.Open(c.Network); err != nil {
 		return nil, err
 	}

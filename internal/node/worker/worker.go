@@ -261,6 +261,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 			return nil
 		}
 		group.Go(w.forwardUnderLease)
+		group.Go(w.closeNodes)
 		group.Go(w.watchUsage)
 		group.Go(w.keepMeters)
 		group.Go(w.watchStore)

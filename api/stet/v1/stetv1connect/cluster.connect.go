@@ -56,6 +56,9 @@ const (
 	ControlServiceAuthenticateProcedure = "/stet.v1.ControlService/Authenticate"
 	// ControlServiceAnnounceProcedure is the fully-qualified name of the ControlService's Announce RPC.
 	ControlServiceAnnounceProcedure = "/stet.v1.ControlService/Announce"
+	// ControlServiceListAddressesProcedure is the fully-qualified name of the ControlService's
+	// ListAddresses RPC.
+	ControlServiceListAddressesProcedure = "/stet.v1.ControlService/ListAddresses"
 	// ControlServiceRejoinProcedure is the fully-qualified name of the ControlService's Rejoin RPC.
 	ControlServiceRejoinProcedure = "/stet.v1.ControlService/Rejoin"
 	// WorkerServiceStartProcedure is the fully-qualified name of the WorkerService's Start RPC.
@@ -108,6 +111,8 @@ type ControlServiceClient interface {
 	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
+	// ListAddresses tells a worker the IP addresses of all nodes.
+	ListAddresses(context.Context, *connect.Request[v1.ListAddressesRequest]) (*connect.Response[v1.ListAddressesResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
 	Rejoin(context.Context, *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error)
 }
@@ -171,6 +176,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("Announce")),
 			connect.WithClientOptions(opts...),
 		),
+		listAddresses: connect.NewClient[v1.ListAddressesRequest, v1.ListAddressesResponse](
+			httpClient,
+			baseURL+ControlServiceListAddressesProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("ListAddresses")),
+			connect.WithClientOptions(opts...),
+		),
 		rejoin: connect.NewClient[v1.RejoinRequest, v1.RejoinResponse](
 			httpClient,
 			baseURL+ControlServiceRejoinProcedure,
@@ -182,15 +193,16 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
-	renew        *connect.Client[v1.RenewRequest, v1.RenewResponse]
-	contest      *connect.Client[v1.ContestRequest, v1.ContestResponse]
-	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
-	locate       *connect.Client[v1.LocateRequest, v1.LocateResponse]
-	doze         *connect.Client[v1.DozeRequest, v1.DozeResponse]
-	admitLabel   *connect.Client[v1.AdmitLabelRequest, v1.AdmitLabelResponse]
-	authenticate *connect.Client[v1.AuthenticateRequest, v1.AuthenticateResponse]
-	announce     *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
-	rejoin       *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
+	renew         *connect.Client[v1.RenewRequest, v1.RenewResponse]
+	contest       *connect.Client[v1.ContestRequest, v1.ContestResponse]
+	watchRoutes   *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
+	locate        *connect.Client[v1.LocateRequest, v1.LocateResponse]
+	doze          *connect.Client[v1.DozeRequest, v1.DozeResponse]
+	admitLabel    *connect.Client[v1.AdmitLabelRequest, v1.AdmitLabelResponse]
+	authenticate  *connect.Client[v1.AuthenticateRequest, v1.AuthenticateResponse]
+	announce      *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
+	listAddresses *connect.Client[v1.ListAddressesRequest, v1.ListAddressesResponse]
+	rejoin        *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
 }
 
 // Renew calls stet.v1.ControlService.Renew.
@@ -233,6 +245,11 @@ func (c *controlServiceClient) Announce(ctx context.Context, req *connect.Reques
 	return c.announce.CallUnary(ctx, req)
 }
 
+// ListAddresses calls stet.v1.ControlService.ListAddresses.
+func (c *controlServiceClient) ListAddresses(ctx context.Context, req *connect.Request[v1.ListAddressesRequest]) (*connect.Response[v1.ListAddressesResponse], error) {
+	return c.listAddresses.CallUnary(ctx, req)
+}
+
 // Rejoin calls stet.v1.ControlService.Rejoin.
 func (c *controlServiceClient) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
 	return c.rejoin.CallUnary(ctx, req)
@@ -256,6 +273,8 @@ type ControlServiceHandler interface {
 	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
+	// ListAddresses tells a worker the IP addresses of all nodes.
+	ListAddresses(context.Context, *connect.Request[v1.ListAddressesRequest]) (*connect.Response[v1.ListAddressesResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
 	Rejoin(context.Context, *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error)
 }
@@ -315,6 +334,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("Announce")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceListAddressesHandler := connect.NewUnaryHandler(
+		ControlServiceListAddressesProcedure,
+		svc.ListAddresses,
+		connect.WithSchema(controlServiceMethods.ByName("ListAddresses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceRejoinHandler := connect.NewUnaryHandler(
 		ControlServiceRejoinProcedure,
 		svc.Rejoin,
@@ -339,6 +364,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceAuthenticateHandler.ServeHTTP(w, r)
 		case ControlServiceAnnounceProcedure:
 			controlServiceAnnounceHandler.ServeHTTP(w, r)
+		case ControlServiceListAddressesProcedure:
+			controlServiceListAddressesHandler.ServeHTTP(w, r)
 		case ControlServiceRejoinProcedure:
 			controlServiceRejoinHandler.ServeHTTP(w, r)
 		default:
@@ -380,6 +407,10 @@ func (UnimplementedControlServiceHandler) Authenticate(context.Context, *connect
 
 func (UnimplementedControlServiceHandler) Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Announce is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) ListAddresses(context.Context, *connect.Request[v1.ListAddressesRequest]) (*connect.Response[v1.ListAddressesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.ListAddresses is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Rejoin(context.Context, *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
