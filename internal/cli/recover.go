@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/control/token"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/store"
 	"github.com/stet-run/stet/internal/store/rebuild"
@@ -90,6 +91,8 @@ It needs STET_DIR, and is safe to repeat.
 				state := "are left with one copy, on " + printable(strings.Join(survivors, ", "))
 				if damage.Copies {
 					state = "have mostly copied or lost disks, as after a backup was put back"
+				} else if damage.Closed {
+					state = "are closed, as the controllers have seen them further on or a recovery has begun"
 				} else if damage.Stripes > 0 {
 					state = "are left with one copy, or have objects whose bytes are lost"
 				}
@@ -165,7 +168,10 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	}
 	if err == nil {
 		a.Step("sealing leases, and checking every actor")
-		r.Actors, err = rescue.Fence(ctx, bucket, keyring.NewCluster(keys...), func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)
+		err = a.withRecoveredNumbers(func(highest *heads.Numbers) (err error) {
+			r.Actors, err = rescue.Fence(ctx, bucket, keyring.NewCluster(keys...), highest, func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)
+			return err
+		})
 	}
 	if err == nil && damage.Covers(s3.Bucket, token.Key) {
 		var ended []token.Token

@@ -1,8 +1,10 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
@@ -281,8 +284,18 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "stet node recover") {
 		t.Fatalf("up gives %v", err)
 	}
+	const forgotten = 2_100_000_000 // An earlier recovery's epoch, which no clock passes.
+	notes := filepath.Join(c.Dir, "recovered.json")
+	if err := os.WriteFile(notes, fmt.Appendf(nil, `{"Epoch":%d}`, forgotten), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	c.Eventually(func() error { _, err := c.Try("node", "recover", "--accept-loss"); return err })
 	c.Up()
+	var noted heads.Numbers
+	data, err := os.ReadFile(notes)
+	if err := errors.Join(err, json.Unmarshal(data, &noted)); err != nil || noted.Epoch <= forgotten || c.Inspect("a").Epoch < noted.Epoch {
+		t.Errorf("the recovery has noted %+v, and the actor is %+v: %v", noted, c.Inspect("a"), err)
+	}
 	if out := c.Run("inspect", "a"); !strings.Contains(out, "Last loss") || c.Checkpoint("a") <= lost {
 		t.Errorf("after generation %d was lost:\n%s", lost, out)
 	}
@@ -290,6 +303,45 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 	if _, err := tenant.Try("ls"); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("a token that was revoked after the backup: %v", err)
 	}
+}
+
+// The store's machines come back with their marks and anchors, so only the index can tell.
+func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	inNodes := func(script string) {
+		if out, err := exec.Command("sh", "-ec", `cd "$0/nodes"; `+script, c.Dir).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
+	addFile(c, "a", "first")
+	c.Run("down")
+	inNodes(`mkdir ../old; cp -a stet-anchors store-? ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
+	c.Up()
+	lost := addFile(c, "a", "second")
+	store, pulses := storeOf(t, c), map[string]bool{}
+	c.Eventually(func() error { // The second is new, and the third comes once the index has that.
+		pulse, _, err := store.Get(t.Context(), recovery.PulseKey)
+		if err != nil {
+			return err
+		} else if pulses[string(pulse)] = true; len(pulses) < 3 {
+			return errors.New("the pulse stands still")
+		}
+		return nil
+	})
+	c.Run("down", "--no-save")
+	inNodes(`rm -r stet-anchors store-?; mv ../old/* .`)
+
+	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "stet node recover") {
+		t.Fatalf("up gives %v", err)
+	}
+	c.Eventually(func() error { _, err := c.Try("node", "recover", "--accept-loss"); return err })
+	c.Up()
+	if out := c.Run("inspect", "a"); !strings.Contains(out, "Last loss") || c.Checkpoint("a") <= lost {
+		t.Errorf("after generation %d was lost:\n%s", lost, out)
+	}
+	expectFenced(t, c, "a")
 }
 
 // The actor has freed blocks of its image, and then loses every generation that says so.

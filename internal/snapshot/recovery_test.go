@@ -267,6 +267,20 @@ func TestNothingIsAcknowledgedOnAPackThatIsLostWithoutARecovery(t *testing.T) {
 	headHolds(t, repo, "a", a.now)
 }
 
+func TestARoutineCommitHeedsTheAlertInItsOwnAnswer(t *testing.T) {
+	store, repo, a := newActor(t)
+	a.write("m", 0, 3000, 1)
+	h := a.save(t)
+	all := keys(t, store, format.DataPrefix("a"))
+	noteLost(t, store, all[slices.IndexFunc(all, func(key string) bool { return key != h.Latest().Manifest.Key })])
+	store.Alerted.Add(1)
+	if _, err := a.commit(bg, CommitOptions{}); !errors.Is(err, heads.ErrNotCommitted) {
+		t.Fatalf("the commit gives %v", err)
+	}
+	a.saveAgain(t)
+	headHolds(t, repo, "a", a.now)
+}
+
 func TestAHostFileThatIsNotedAsLostDoesNotCountAsStored(t *testing.T) {
 	store, repo, _ := newActor(t)
 	hash := putHostFile(t, repo, []byte("content"))

@@ -186,6 +186,11 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		return nil
 	}
 	cur, err := w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
+	if err == nil && opts.Handover == nil && opts.ExitCode == nil { // Those cannot be taken back, and are vetted beforehand.
+		if w.repo.Packs.HeedAlerts(ctx); w.newsOf(cur.Head) != audited {
+			err = errRecovered
+		}
+	}
 	var lost map[string]bool
 	for errors.Is(err, errRecovered) {
 		with.Drop = nil

@@ -42,8 +42,8 @@ func TestACodedStoreIsRecoveredInMidSplit(t *testing.T) {
 }
 
 func TestARecoveryDropsDamagedStripesOnlyIfSomeBlockIsLost(t *testing.T) {
-	for blocks, lost := range map[int]int{3: 0, 2: 3} {
-		t.Run(fmt.Sprint(blocks), func(t *testing.T) {
+	for alike, lost := range map[int]int{erasure.Narrow.Parity: 0, erasure.Narrow.Parity + 1: 3} { // So many shards have lost the same block.
+		t.Run(fmt.Sprint(alike), func(t *testing.T) {
 			c := startCoded(t, 9)
 			c.putStripes(3, packSize)
 			c.waitWhole(erasure.Narrow)
@@ -52,7 +52,7 @@ func TestARecoveryDropsDamagedStripesOnlyIfSomeBlockIsLost(t *testing.T) {
 			}
 			repairs := refusal{under: "/node/data/shards/"}
 			for i, n := range c.nodes {
-				c.damageShards(i, i%blocks, erasure.Narrow.ShardSize(packSize))
+				c.damageShards(i, i/alike, erasure.Narrow.ShardSize(packSize))
 				repairs.on(n)
 				c.start(i)
 			}

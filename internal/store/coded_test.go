@@ -180,12 +180,12 @@ func (c *cluster) damageShards(i, block int, shardSize int64) {
 	}
 }
 
-func TestStripesOutliveAZoneAndOneMoreDisk(t *testing.T) {
+func TestStripesOutliveAZoneAndTwoMoreDisks(t *testing.T) {
 	for nodes, code := range map[int]erasure.Code{9: erasure.Narrow, 15: erasure.Wide} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			var broken atomic.Bool
 			c := startCoded(t, nodes, func(n *testNode) {
-				if n.cfg.Name == "store-1" {
+				if n.cfg.Name == "store-1" || n.cfg.Name == "store-2" {
 					n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 						if broken.Load() && strings.Contains(op.Path, "/shards/") {
 							return syscall.EIO
@@ -442,14 +442,14 @@ func TestARecoveryDropsOnlyTheStripesThatAreLost(t *testing.T) {
 	if d := c.rebuild(admin, 8); len(d.Survivors) > 0 {
 		t.Fatalf("a sound store was rebuilt: %+v", d)
 	}
-	for i := range 5 {
+	for i := range erasure.Narrow.Parity + 1 {
 		c.shutDown(i)
 	}
-	for i := range 5 {
+	for i := range erasure.Narrow.Parity + 1 {
 		c.eraseShards(i)
 		c.start(i)
 	}
-	for i := range 5 {
+	for i := range erasure.Narrow.Parity + 1 {
 		c.waitReason(i, "shards missing")
 	}
 	c.putStripes(4, packSize)
@@ -499,7 +499,7 @@ func TestACodedStoreTellsTheRoomThatItsCodeGives(t *testing.T) {
 			return nil
 		})
 	}
-	waitFree(5 * room)
+	waitFree(4 * room)
 	c.putStripes(5, 4*mib)
-	waitFree(5*room - 20*mib)
+	waitFree(4*room - 20*mib)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/mend"
@@ -36,15 +37,29 @@ var errAgain = errors.New("the node starts again")
 // errDiscard ends a run whose damaged database must go. Set aside, it would keep the room that the node needs to rejoin.
 var errDiscard = errors.New("there is no room to mend the metadata, and other nodes have all of it")
 
-// scrubMetadata returns 1 if the metadata is damaged, and then ends the run.
+// scrubMetadata returns 1 if the metadata is damaged, and then ends the run once the groups can do without it.
+// Until then it serves from what it can read. The next run may be unable to read its own votes.
 func (n *node) scrubMetadata(ctx context.Context, limit *rate.Limiter) (damaged int, _ error) {
 	err := mend.Verify(ctx, n.local.DB, n.env.fs, path.Join(n.cfg.Dir, metaDir), limit)
 	if !errors.Is(err, mend.ErrDamaged) {
 		return 0, err
 	}
-	n.damaged.Store(true)
-	time.AfterFunc(answerTime, func() { n.local.Fail(err) })
+	if !n.damaged.Swap(true) {
+		n.found <- err
+	}
 	return 1, nil
+}
+
+// endIfDamaged ends the run after a scrub's find, in its turn.
+func (n *node) endIfDamaged() {
+	select {
+	case err := <-n.found:
+		if timers.Sleep(n.local.Ctx, answerTime) == nil {
+			n.disk.AwaitTurn()
+			n.local.Fail(err)
+		}
+	case <-n.local.Ctx.Done():
+	}
 }
 
 // mendMetadata is all that a run on a damaged database does. It gives up only if the store does without this node, or its own records are lost.

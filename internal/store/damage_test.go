@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -261,4 +262,27 @@ func (b bulkyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 		return nil, syscall.ENOSPC
 	}
 	return b.FS.Create(name, category)
+}
+
+// A running node has its tables' footers in memory. Its next run can read nothing of them, not even its votes.
+func TestNodesWithDamagedFootersTakeTurns(t *testing.T) {
+	t.Parallel()
+	c, objects, _ := stopWithSmallObjects(t)
+	c.each(c.start)
+	c.waitReady()
+	for i := range 2 {
+		c.expect(i, objects)
+		disk, dir := c.nodes[i].disk, path.Join(c.nodes[i].cfg.Dir, metaDir)
+		tables := slices.DeleteFunc(must(disk.List(dir)), func(name string) bool { return path.Ext(name) != ".sst" })
+		f := must(disk.OpenReadWrite(path.Join(dir, slices.Max(tables)), ""))
+		must(f.WriteAt([]byte("bad"), must(f.Stat()).Size()-3))
+		must(0, f.Close())
+	}
+	for i := range 2 {
+		if found := c.scrub(i); found != 1 {
+			t.Fatalf("the scrub of node %d finds %d", i, found)
+		}
+	}
+	c.waitReady()
+	c.each(func(i int) { c.expect(i, objects) })
 }

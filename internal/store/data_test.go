@@ -199,6 +199,7 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 		for i := range 3 {
 			c.start(i)
 		}
+		c.vouch((round+1)%3, (round+2)%3)
 		c.expect((round+1)%3, acknowledged)
 		c.waitReady()
 	}

@@ -150,7 +150,7 @@ func TestAnAnchorIsExactWithoutASync(t *testing.T) {
 }
 
 // After a power cut of all, one node never returns.
-func TestAPowerCutWaitsForEveryDiskOrItsSuccessor(t *testing.T) {
+func TestAPowerCutWaitsForEveryDiskOrAnOperator(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	objects := c.fill(0, "before", 6)
@@ -165,6 +165,8 @@ func TestAPowerCutWaitsForEveryDiskOrItsSuccessor(t *testing.T) {
 	c.expectNoAnswer(0, "before0")
 	c.wipe(2)
 	c.start(2)
+	c.expectNoAnswer(0, "before0") // Node 1 may be a snapshot, and node 2 without its volume.
+	c.vouch(0, 1)
 	c.waitReady()
 	c.shutDown(2)
 	maps.Copy(objects, c.fill(0, "after", 6))
@@ -313,11 +315,19 @@ func (c *cluster) vouch(nodes ...int) {
 // Node 0 is a snapshot of its machine, node 2 was away, and node 1 starts once without its volume.
 func TestAStartWithoutAVolumeVouchesForNoDisk(t *testing.T) {
 	t.Parallel()
+	t.Run("stopped", func(t *testing.T) { startWithoutAVolume(t, func(c *cluster) { c.shutDown(2) }) })
+	t.Run("still in touch", func(t *testing.T) {
+		startWithoutAVolume(t, func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), 2) })
+	})
+}
+
+func startWithoutAVolume(t *testing.T, leave func(*cluster)) {
+	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 1))
 	c.nodes[2].env.farewellTime = patience
 	c.each(c.start)
 	c.waitReady()
-	c.shutDown(2)
+	leave(c)
 	host, disk := restarted(c.nodes[0].host), c.copyDisk(0)
 	objects := c.fill(0, "acknowledged", 12)
 	c.powerOff(rng, 0, 1)

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -66,7 +68,7 @@ func TestALostStripeIsNoted(t *testing.T) {
 	c := startCoded(t, 9)
 	c.putStripes(1, mib)
 	c.waitWhole(erasure.Narrow)
-	lost := []int{4, 5, 6, 7, 8}
+	lost := []int{3, 4, 5, 6, 7, 8}
 	for _, i := range lost {
 		c.shutDown(i)
 	}
@@ -77,4 +79,19 @@ func TestALostStripeIsNoted(t *testing.T) {
 		c.start(i)
 	}
 	c.waitLost(slices.Sorted(maps.Keys(c.objects))...)
+}
+
+func TestEveryNodeAnswersACommitWithAnAlertAfterALoss(t *testing.T) {
+	t.Parallel()
+	c := startWithLostPack(t, 30)
+	for i := range c.nodes {
+		client := c.committer(i)
+		c.eventually("hear of the loss", func() error {
+			_, err := client.Commit(t.Context(), blob.Commit{Key: "head", Data: []byte(format.NewID())})
+			if client.Alerts() == 0 {
+				return errors.Join(errors.New("no alert"), err)
+			}
+			return nil
+		})
+	}
 }

@@ -46,8 +46,9 @@ type node struct {
 	data      *data.Service
 	rebuild   *rebuild.Service
 	mend      mend.Service
-	// damaged says that a scrub has found damage in the metadata, and the run is about to end.
+	// damaged says that a scrub has found damage in the metadata, and found takes the first such find.
 	damaged atomic.Bool
+	found   chan error
 	// These are set before the node takes any call but hello and status.
 	disk   *trust.Disk
 	blobs  *blobdir.Dir
@@ -60,7 +61,7 @@ type node struct {
 }
 
 func newNode(local *member.Local, cfg Config, env environment) *node {
-	n := &node{cfg: cfg, env: env, local: local, budget: budget.New(env.fs, cfg.Dir)}
+	n := &node{cfg: cfg, env: env, local: local, budget: budget.New(env.fs, cfg.Dir), found: make(chan error, 1)}
 	n.view = member.NewView(local, member.Config{
 		Addr: cfg.PeerAdvertise, Zone: cfg.Zone, Peers: cfg.Peers, Groups: cfg.Groups,
 		Grow: n.grow, Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
@@ -209,6 +210,7 @@ func (n *node) start(calls *http.ServeMux) {
 	peers.Handle(peer.SnapshotPath, n.local.Mesh.ReceiveSnapshot(n.local.Host.Install))
 	peers.Handle(trust.FarewellPath, peer.Handle(n.disk.ServeFarewell))
 	peers.Handle(data.AskPath, peer.Handle(n.data.ServeAsk))
+	peers.Handle(data.AlertPath, peer.Handle(n.data.ServeAlert))
 	calls.Handle(removePath, operators(peer.Handle(n.registrar.ServeRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
 	calls.Handle(trust.LeapPath, storesOnly(peer.Handle(n.disk.ServeLeap)))

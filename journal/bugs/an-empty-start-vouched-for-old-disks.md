@@ -18,7 +18,10 @@ The other way round, a node that rebooted beside a dead one waited until somethi
 
 **Cost.** If one node is away, a second reboots and the third loses its disk, an operator is now needed.
 
-**Left.** The empty start still suffices for a snapshot from the 2 s after the absent node fell silent, and once the fellow has answered in this run.
-A model as tester also lost data with a node that went away while the other was stopped for its snapshot: a contact need not have run since. Being in touch would have to be mutual.
+**A second loss.** A model as tester lost data with a node that went away while the other was stopped for its snapshot: a contact need not have run since.
+Making the contact mutual fails on paper, as both disks then name each other, exactly as after a power cut. So that exception is gone, and a reboot beside a disk that is lost needs `--vouch`. Whoever replaces the disk is there to say it.
+`TestAPowerCutWaitsForEveryDiskOrAnOperator` relied on the exception, and now demands the wait. `TestAcknowledgedWritesSurvivePowerLoss` vouches too.
+
+**Left.** The empty start still suffices once the fellow has answered in this run.
 
 **Tests.** `TestAStartWithoutAVolumeVouchesForNoDisk` and `TestAnOperatorVouchesForARebootedNodeBesideADeadOne`. `TestAWitnessThatIsLostIsNotWaitedFor` relied on that very start, and now vouches.

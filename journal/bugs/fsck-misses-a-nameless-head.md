@@ -8,7 +8,8 @@ An independent tester suspected it.
 
 **Fix:** an admin's `Check` without a name, which was an invalid argument, reports those heads by ID. `fsck` without names asks that too, and fails until each is put back or deleted.
 
-**Limit:** `ls` still cannot show such an actor, and a tenant is not told of it, since nothing says whose it is.
+**In `ls` too.** A model as tester found that `ls` and `inspect` still denied the actor. Most damage leaves the name legible, so the leader now takes it from the damaged bytes, only to report: the actor is listed last, as `unreachable`, and other calls name the damage
+(`TestANewIndexListsAnActorWhoseDamagedHeadShowsItsName`). If the name is gone too, no call says any more that a name certainly does not exist.
 
 **Test:** `TestAHeadThatIsTooDamagedForANewIndexIsReported`.
 

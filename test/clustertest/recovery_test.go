@@ -159,3 +159,28 @@ func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
 	c.eventually("it is listed again", func() bool { return len(collect(t, c.List(c.ctx))) == 1 })
 	equal(t, len(must(c.Check(c.ctx, ""))(t).Problems), 0)
 }
+
+func TestANewIndexListsAnActorWhoseDamagedHeadShowsItsName(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	acme, _, _ := c.tenant("acme")
+	other, _, _ := c.tenant("other")
+	must(acme.Run(c.ctx, specOf("a", "agent"), "", nil))(t)
+	id := must(c.Suspend(c.ctx, "acme/a"))(t).Id
+	c.wipe("c1")
+	whole, _, err := c.store.Get(c.ctx, "heads/"+id)
+	check(t, err)
+	must(c.store.Put(c.ctx, "heads/"+id, whole[:len(whole)-9], blob.Condition{}))(t)
+	c.start("c1")
+	c.awaitReady()
+	listed := collect(t, acme.List(c.ctx))
+	equal(t, len(listed), 1)
+	equal(t, listed[0].Name, "a")
+	contains(t, must(acme.Inspect(c.ctx, "a"))(t).Reason, "damaged")
+	equal(t, len(must(acme.Check(c.ctx, "a"))(t).Problems), 1)
+	equal(t, len(collect(t, other.List(c.ctx))), 0)
+
+	must(c.store.Put(c.ctx, "heads/"+id, whole, blob.Condition{}))(t)
+	c.eventually("it is whole again", func() bool { return must(acme.Inspect(c.ctx, "a"))(t).State == "suspended" })
+	equal(t, len(collect(t, acme.List(c.ctx))), 1)
+}

@@ -41,6 +41,12 @@ const Controls Version = 5
 // Leaps is the version from which a recovery raises the stamp of a store node's disk, and can begin a group again empty.
 const Leaps Version = 6
 
+// Pulses is the version from which a store closes when the controllers find that it has gone back in time.
+const Pulses Version = 6
+
+// StrongCodes is the version from which a store's stripes outlive a zone and two more disks.
+const StrongCodes Version = 6
+
 // SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.
 const SandboxSecrets Version = 6
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/trust"
 )
 
@@ -231,7 +232,9 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 			waiting, why = "the controllers", fmt.Sprintf(" (%v)", err)
 			return false, nil
 		}
-		if slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Detail == trust.FromBackup }) {
+		if slices.ContainsFunc(known, func(n *v1.Node) bool {
+			return n.Detail == trust.FromBackup || strings.HasSuffix(n.Detail, catalog.ErrClosed.Error())
+		}) {
 			return false, errFromBackup
 		}
 		waiting, why = strings.Join(unready(ctx, api, nodes, known), ", "), ""

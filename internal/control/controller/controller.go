@@ -138,6 +138,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		leader: leader.Config{
 			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
 			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve, Keys: keys,
+			OwnStore: len(config.StorePeers) > 0,
 		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,

@@ -31,6 +31,7 @@ const (
 	haltedKey    = indexPrefix + "halted"
 	serialKey    = indexPrefix + "serial"
 	recoveryKey  = indexPrefix + "recovery"
+	pulseKey     = indexPrefix + "pulse"
 	completeKey  = indexPrefix + "complete"
 	wrappedKey   = indexPrefix + "key"
 )
@@ -69,7 +70,9 @@ type Contents struct {
 	Complete bool
 	// Recovery names the last recovery of the store since which all heads have been looked at.
 	Recovery string
-	serial   uint64
+	// Pulse is the last that the store has confirmed.
+	Pulse  uint64
+	serial uint64
 	// loaded becomes Actors, which would be copied each time that it grew.
 	loaded []*placement.Record
 }
@@ -94,6 +97,8 @@ func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 		return json.Unmarshal(value, &x.serial)
 	case key == recoveryKey:
 		return json.Unmarshal(value, &x.Recovery)
+	case key == pulseKey:
+		return json.Unmarshal(value, &x.Pulse)
 	case key == completeKey:
 		return json.Unmarshal(value, &x.Complete)
 	}
@@ -205,6 +210,9 @@ func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + te
 
 // PutRecovery sets the Recovery of [Contents].
 func PutRecovery(name string) Write { return Write{key: recoveryKey, value: name} }
+
+// PutPulse sets their Pulse.
+func PutPulse(pulse uint64) Write { return Write{key: pulseKey, value: pulse} }
 
 // PutComplete sets their Complete.
 func PutComplete() Write { return Write{key: completeKey, value: true} }

@@ -29,6 +29,8 @@ type Heads struct {
 	turns keylock.Map
 	// wrapped has, by ID, the [heads.Head.Keys] of listed actors.
 	wrapped sync.Map
+	// damagedNames has, by ID, the names that damaged heads have shown.
+	damagedNames sync.Map
 	// rewrapping has the IDs of those whose keys are being written. An order waits for that.
 	rewrapping keylock.Map
 	// ringReads bounds the reads of keys, which a whole zone's standbys can need at once.
@@ -126,6 +128,9 @@ func (hs *Heads) Stored(ctx context.Context, id string) (heads.Head, error) {
 	var reached placement.Numbers
 	hs.t.look(func(time.Duration) { reached = hs.t.sched.Reached(id) }) // First, so that only a loss puts the head behind them.
 	h, skipped, err := hs.t.config.Repo.Recovery.HeadPast(ctx, id, heads.Numbers(reached))
+	if damaged, ok := errors.AsType[*heads.DamagedError](err); ok && damaged.Name != "" {
+		hs.damagedNames.Store(id, damaged.Name)
+	}
 	if err != nil {
 		return h, err
 	}

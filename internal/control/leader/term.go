@@ -50,6 +50,8 @@ type Config struct {
 	Clients         *peer.Clients
 	Voter           Voter
 	Revocations     revocation.Lists
+	// OwnStore says that Store is Stet's own.
+	OwnStore bool
 	// StoreKey signs grants.
 	StoreKey pki.StoreKey
 	// Keys are the cluster's, and those of Repo.
@@ -76,6 +78,8 @@ type Term struct {
 	warm, usable, indexed chan struct{}
 	// complete says that the term has begun with a record for every head.
 	complete bool
+	// pulse is the last that the store has confirmed. [Term.witnessStore] owns it.
+	pulse uint64
 	// leasesChanged tells of a lease that has a new state.
 	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.
@@ -118,7 +122,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		return nil, err
 	}
 	t := &Term{
-		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, indexVersion: x.Version,
+		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, pulse: x.Pulse, indexVersion: x.Version,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
@@ -158,7 +162,7 @@ func loadIndex(ctx context.Context, config Config) (*index.Contents, error) {
 // After each recovery of the store it calls reread, for whatever else is remembered of that.
 func (t *Term) Run(reread func(context.Context) error) error {
 	go t.keepTime()
-	go t.serial.Mirror(t.ctx, t.config.Store)
+	go t.witnessStore()
 	go requestIndex{t}.load()
 	go reconciler{t}.completeIndex()
 	go reconciler{t}.collectStrays()

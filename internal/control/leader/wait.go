@@ -92,7 +92,7 @@ func (t *Term) Lookup(ctx context.Context, name string) (v placement.View, err e
 	t.look(func(now time.Duration) { v, found = t.sched.View(now, t.sched.Lookup(name)) })
 	if !found {
 		// A leader that has been replaced would not know of a new actor.
-		return v, cmp.Or(t.Sync(ctx), rpc.Errorf(connect.CodeNotFound, "no actor is named %s: stet ls shows those there are", name))
+		return v, cmp.Or(t.Sync(ctx), t.noRecord(name))
 	}
 	return v, nil
 }

@@ -73,7 +73,7 @@ func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
 				t.Fatal("nothing was held back")
 			}
 			goBack()
-			must(rescue.Fence(ctx, store, keyring.NewCluster(), everything, nil))
+			must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), everything, nil))
 			for _, c := range network.held {
 				_, _ = store.Commit(ctx, c)
 			}
@@ -100,7 +100,7 @@ func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
 					if store.SetFault(nil); pinLost {
 						goBack()
 					}
-					must(rescue.Fence(ctx, store, keyring.NewCluster(), everything, nil))
+					must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), everything, nil))
 				}
 				return apply()
 			})
@@ -120,7 +120,7 @@ func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
 		ctx := t.Context()
 		store, repo := saved(t)
 		must(0, store.Delete(ctx, must(repo.Heads.Fork(ctx, "a", 0, "child", spec.Actor{})).Latest().Manifest.Key))
-		must(rescue.Fence(ctx, store, keyring.NewCluster(), everything, nil))
+		must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), everything, nil))
 		must(store.Put(ctx, "data/a/garbage", []byte("x"), blob.Condition{}))
 		if err := errors.Join(repo.Heads.Remove(ctx, "a"), repo.GC.Sweep(ctx, "a")); err != nil {
 			t.Fatal(err)
@@ -149,7 +149,7 @@ func TestAFullStoreCanBeRecovered(t *testing.T) {
 		must(repo.Heads.Fork(ctx, "a", 0, "child", spec.Actor{}))
 		for range 2 {
 			goBack()
-			if _, err := rescue.Fence(ctx, full{store}, keyring.NewCluster(), everything, nil); err != nil {
+			if _, err := rescue.Fence(ctx, full{store}, keyring.NewCluster(), new(heads.Numbers), everything, nil); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -165,7 +165,7 @@ func TestAForgottenRecoverysNumbersAreNotUsedAgain(t *testing.T) {
 				ctx, store := t.Context(), blobtest.NewMemory()
 				repo := snapshot.NewRepo(store)
 				fence := func() heads.Head {
-					must(rescue.Fence(ctx, store, keyring.NewCluster(), func(string) bool { return true }, nil))
+					must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), func(string) bool { return true }, nil))
 					return must(repo.Heads.Get(ctx, "a"))
 				}
 				must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"}))
@@ -194,7 +194,7 @@ func TestForgottenRecoveriesOnTopOfEachOtherArePassedAfterTwelveDaysEach(t *test
 		ctx, store := t.Context(), blobtest.NewMemory()
 		repo := snapshot.NewRepo(store)
 		fence := func() heads.Head {
-			must(rescue.Fence(ctx, store, keyring.NewCluster(), func(string) bool { return true }, nil))
+			must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), func(string) bool { return true }, nil))
 			return must(repo.Heads.Get(ctx, "a"))
 		}
 		must(repo.Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "a", Lease: "1"}))

@@ -64,14 +64,14 @@ type Outcome struct {
 }
 
 // Fence does the work on a store that serves nobody else the keys that are in doubt.
-// Known holds actors by their IDs. It is safe to repeat.
-func Fence(ctx context.Context, store blob.Store, keys *keyring.Cluster, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
+// Known holds actors by their IDs. Each head that it fences passes highest, which it then raises to theirs. It is safe to repeat.
+func Fence(ctx context.Context, store blob.Store, keys *keyring.Cluster, highest *heads.Numbers, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
 	if _, _, err := keys.ReadChoice(ctx, store); errors.Is(err, keyring.ErrNoKey) {
 		return nil, err
 	}
 	r := &recovery{
 		repo: snapshot.NewRepo(store), checker: fsck.New(packstore.New(store).WithKeys(keys), engine.HostFilesOf), name: format.NewID(),
-		inDoubt: inDoubt, known: known, outcomes: map[string]Outcome{},
+		inDoubt: inDoubt, known: known, outcomes: map[string]Outcome{}, earlier: *highest, highest: highest,
 	}
 	for id, in := range known {
 		if inDoubt(headPrefix + id) {
@@ -121,10 +121,13 @@ type recovery struct {
 	name    string
 	inDoubt func(key string) bool
 	known   map[string]Instance
+	// earlier has the highest numbers that other recoveries have given.
+	earlier heads.Numbers
 
 	mu sync.Mutex
 	// outcomes are by ID. A known actor counts as lost until its head is found.
 	outcomes map[string]Outcome
+	highest  *heads.Numbers
 }
 
 func (r *recovery) mark(ctx context.Context, id string) error {
@@ -167,11 +170,12 @@ func (r *recovery) settle(ctx context.Context, id string) error {
 		_, err = r.repo.Recovery.CatchUp(ctx, id, in.Epoch, in.Generation)
 	default:
 		o.Fenced = true
-		_, err = r.repo.Recovery.Skip(ctx, id, heads.Numbers{Epoch: in.Epoch, Generation: in.Generation})
+		h, err = r.repo.Recovery.Skip(ctx, id, r.earlier, heads.Numbers{Epoch: in.Epoch, Generation: in.Generation})
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.outcomes[id] = o
+	*r.highest = heads.Numbers{Epoch: max(r.highest.Epoch, h.Epoch), Generation: max(r.highest.Generation, h.NextGeneration())}
 	return err
 }
 

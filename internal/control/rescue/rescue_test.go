@@ -48,7 +48,7 @@ func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 			"moved":  {Node: "b", Epoch: 2, Generation: 1},
 		}
 		start := time.Now()
-		outcomes := must(rescue.Fence(ctx, store, keyring.NewCluster(), func(key string) bool { return key != "heads/sound" }, running))
+		outcomes := must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), func(key string) bool { return key != "heads/sound" }, running))
 		want := []rescue.Outcome{
 			{Name: "agrees", Generation: 1}, {Name: "behind", Fenced: true, Generation: 1},
 			{Name: "moved", Fenced: true, Generation: 1}, {Name: "unseen", Fenced: true, Generation: 1},
@@ -93,7 +93,7 @@ func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
 
 		known := map[string]rescue.Instance{"ahead": {Name: "ahead", Node: "a", Epoch: 1, Generation: 2}, "gone": {Name: "gone"}}
 		var got []string
-		for _, o := range must(rescue.Fence(ctx, store, keyring.NewCluster(), func(key string) bool { return key == "heads/ahead" || key == "heads/gone" }, known)) {
+		for _, o := range must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), func(key string) bool { return key == "heads/ahead" || key == "heads/gone" }, known)) {
 			got = append(got, fmt.Sprintf("%s %v %.12s", o.Name, o.Fenced, o.Lost))
 		}
 		if want := []string{"ahead false generation 1", "gone true all of it: t", "holed false generation 1"}; !slices.Equal(got, want) {
@@ -118,7 +118,7 @@ func TestAnInstanceWithoutItsHeadDoesNotCatchUp(t *testing.T) {
 		h := must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
 		must(0, store.Delete(ctx, h.Latest().Manifest.Key))
 		known := map[string]rescue.Instance{"a": {Name: "a", Node: "a", Epoch: 1, Generation: 2, Headless: true}}
-		if got := must(rescue.Fence(ctx, store, keyring.NewCluster(), func(string) bool { return true }, known)); len(got) != 1 || !got[0].Fenced {
+		if got := must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), func(string) bool { return true }, known)); len(got) != 1 || !got[0].Fenced {
 			t.Errorf("got %+v", got)
 		}
 	})
@@ -134,7 +134,7 @@ func TestASecondRecoveryFromOneBackupUsesNoNumberTwice(t *testing.T) {
 		var last heads.Head
 		for range 3 {
 			must(store.Put(ctx, "heads/a", must(backup, err), blob.Condition{}))
-			must(rescue.Fence(ctx, store, keyring.NewCluster(), all, map[string]rescue.Instance{"a": {Epoch: last.Epoch}}))
+			must(rescue.Fence(ctx, store, keyring.NewCluster(), new(heads.Numbers), all, map[string]rescue.Instance{"a": {Epoch: last.Epoch}}))
 			h := must(repo.Heads.Get(ctx, "a"))
 			if h.Epoch < last.Epoch+heads.Skipped/2 || h.Generation < last.Generation+heads.Skipped/2 {
 				t.Fatalf("epoch %d and generation %d follow %d and %d", h.Epoch, h.Generation, last.Epoch, last.Generation)

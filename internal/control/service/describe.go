@@ -79,6 +79,9 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 		}
 	})
 	res.Actors = svc.describe(ctx, views...)
+	if res.NextPageToken == "" && len(req.Msg.Labels) == 0 {
+		res.Actors = append(res.Actors, svc.listDamaged(ctx)...)
+	}
 	return connect.NewResponse(res), ctx.Err()
 }
 
@@ -96,7 +99,9 @@ func textOf(a spec.Actor) (size int) {
 // Inspect implements the API.
 func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
 	v, err := svc.term.Lookup(ctx, req.Msg.Name)
-	if err != nil {
+	if damaged, ok := errors.AsType[leader.DamagedActor](err); ok && !req.Msg.IdOnly {
+		return connect.NewResponse(&v1.InspectResponse{Actor: describeDamaged(damaged)}), nil
+	} else if err != nil {
 		return nil, err
 	}
 	if req.Msg.IdOnly {

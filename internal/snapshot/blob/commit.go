@@ -81,6 +81,8 @@ func (b *bucket) Group(key string) int {
 	return GroupOf(*b.name+"/"+key, b.groups())
 }
 
+func (b *bucket) Alerts() uint64 { return b.alerts.Load() }
+
 func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 	keys := c.keys()
 	group := b.Group(keys[0])

@@ -42,6 +42,7 @@ type bucket struct {
 	usualSwap   atomic.Int64 // likewise
 	room        roomNews
 	identity    identity
+	alerts      atomic.Uint64
 	streams     atomic.Bool // the store has said that it takes commit streams
 
 	// These are for objects that are sent to their holders, and read from them.

@@ -124,6 +124,9 @@ func (s *stream) hear(o Outcome) {
 	err := o.err()
 	s.e.router.hearSeats(o.Seats)
 	s.e.router.bucket.room.hear(o.Room)
+	if o.Alert {
+		s.e.router.bucket.alerts.Add(1)
+	}
 	s.e.suspect.Store(ailing(err))
 	s.e.streams.mu.Lock()
 	defer s.e.streams.mu.Unlock()

@@ -93,6 +93,8 @@ type Outcome struct {
 	// Room and Seats are as in [RoomHeader] and [GroupsHeader]. Seats is empty unless it has changed.
 	Room  Room   `cbor:"6,keyasint,omitempty"`
 	Seats string `cbor:"7,keyasint,omitempty"`
+	// Alert says that the store has noted a lost object, of which no earlier outcome on this stream has told.
+	Alert bool `cbor:"8,keyasint,omitempty"`
 }
 
 // The options are constant, so their errors are impossible.

@@ -248,7 +248,7 @@ func (h Head) encode() ([]byte, error) {
 func decodeHead(data []byte) (h Head, err error) {
 	var sealed sealedHead
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
-		return Head{}, fmt.Errorf("%w: head fails its checksum", format.ErrCorrupt)
+		return Head{}, damageOf(data)
 	}
 	return h, version.Head.Check(h.Version)
 }

@@ -21,6 +21,8 @@ type notice struct {
 	mu    sync.Mutex
 	name  string
 	asked time.Time
+	// alerts is [blob.Store.Alerts] as that reading began.
+	alerts uint64
 }
 
 // Losses returns a name that changes whenever the store's lost objects do, or "" if it has none. It does not ask the store.
@@ -38,8 +40,18 @@ func (ps *Store) FreshLosses(ctx context.Context) string {
 	return ps.Losses()
 }
 
+// HeedAlerts reads the notice again if the answer to a commit has told of a new one.
+func (ps *Store) HeedAlerts(ctx context.Context) {
+	ps.notice.mu.Lock()
+	heeded := ps.notice.alerts
+	ps.notice.mu.Unlock()
+	if heeded != ps.store.Alerts() {
+		ps.FreshLosses(ctx)
+	}
+}
+
 func (ps *Store) readNotice(ctx context.Context) error {
-	asked := time.Now()
+	asked, alerts := time.Now(), ps.store.Alerts()
 	name, _, err := ps.store.Get(ctx, format.LossesKey)
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
 		return err
@@ -47,7 +59,7 @@ func (ps *Store) readNotice(ctx context.Context) error {
 	ps.notice.mu.Lock()
 	defer ps.notice.mu.Unlock()
 	if !asked.Before(ps.notice.asked) {
-		ps.notice.name, ps.notice.asked = string(name), asked
+		ps.notice.name, ps.notice.asked, ps.notice.alerts = string(name), asked, alerts
 	}
 	return nil
 }

@@ -78,27 +78,54 @@ func (svc *Service) ReportLost(ctx context.Context, key string, blob catalog.Tic
 		return nil
 	}
 	svc.local.Log.Error("no node has all of an object: bring back a disk that had it, or run 'stet node recover'", "key", key[1:])
-	if name, ours := strings.CutPrefix(key, catalog.ObjectKey(svc.bucket, "")); ours {
+	if name, ours := strings.CutPrefix(key, svc.OwnKey("")); ours {
 		for _, name := range []string{format.LostPrefix + name, format.LossesKey} {
 			if err := svc.putNotice(ctx, name); err != nil {
 				return err
 			}
 		}
+		svc.alertAll(ctx)
 	}
 	svc.reports.add(blob)
 	return nil
 }
 
+// AlertPath is where a node serves [Service.ServeAlert].
+const AlertPath = "/peer/alert"
+
+// alertAll tells every node that there is a new notice. The clients of one that misses that find it at their next poll.
+func (svc *Service) alertAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, FirstTry)
+	defer cancel()
+	svc.alerts.Add(1)
+	var calls sync.WaitGroup
+	for _, m := range svc.view.Roster().Members {
+		if m.ID != svc.local.Self.ID && !m.Away {
+			calls.Go(func() { _ = svc.local.Mesh.Call(ctx, m.ID, AlertPath, struct{}{}, nil, &struct{}{}) })
+		}
+	}
+	calls.Wait()
+}
+
+// ServeAlert has the next answer on each of the node's commit streams tell of a new notice.
+func (svc *Service) ServeAlert(context.Context, struct{}) (struct{}, error) {
+	svc.alerts.Add(1)
+	return struct{}{}, nil
+}
+
+// Alerts implements s3.Backend.
+func (svc *Service) Alerts() uint64 { return svc.alerts.Load() }
+
 // putNotice gives an object a content that it has never had. A full store takes it too.
 func (svc *Service) putNotice(ctx context.Context, name string) error {
 	id := format.NewID()
 	o := catalog.Object{Size: int64(len(id)), ETag: id, Modified: time.Now().UnixMilli(), Inline: []byte(id)}
-	return svc.Do(ctx, catalog.Command{Op: catalog.Put, Key: catalog.ObjectKey(svc.bucket, name), Object: o})
+	return svc.Do(ctx, catalog.Command{Op: catalog.Put, Key: svc.OwnKey(name), Object: o})
 }
 
 // ReviewLosses withdraws the notes of objects that are gone or whole again, until the node stops. One node at a time does the work.
 func (svc *Service) ReviewLosses() {
-	ctx, notice := svc.local.Ctx, catalog.ObjectKey(svc.bucket, format.LossesKey)
+	ctx, notice := svc.local.Ctx, svc.OwnKey(format.LossesKey)
 	for rest := reviewEvery; timers.Sleep(ctx, rest) == nil; {
 		began := time.Now()
 		if _, found := svc.Peek(notice); found && svc.local.Host.Report(svc.view.GroupOf(notice)).Leads() {
@@ -116,14 +143,14 @@ func (svc *Service) reviewLosses(ctx context.Context, notice string) error {
 		return err
 	}
 	var left, withdrawn int
-	notes := catalog.Query{Prefix: catalog.ObjectKey(svc.bucket, format.LostPrefix), Limit: 1000}
+	notes := catalog.Query{Prefix: svc.OwnKey(format.LostPrefix), Limit: 1000}
 	for page := (catalog.Page{More: true}); page.More; {
 		if page, err = svc.List(ctx, notes); err != nil {
 			return err
 		}
 		for _, note := range page.Entries {
 			notes.After = note.Key
-			if svc.unreadable(ctx, catalog.ObjectKey(svc.bucket, strings.TrimPrefix(note.Key, notes.Prefix))) {
+			if svc.unreadable(ctx, svc.OwnKey(strings.TrimPrefix(note.Key, notes.Prefix))) {
 				left++
 				continue
 			}

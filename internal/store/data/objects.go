@@ -32,6 +32,8 @@ type Service struct {
 	// bucket is the cluster's own.
 	bucket  string
 	reports reports
+	// alerts counts the calls of [Service.ServeAlert].
+	alerts atomic.Uint64
 
 	// Attach sets these.
 	blobs   *blobdir.Dir
@@ -52,6 +54,9 @@ type Service struct {
 func New(local *member.Local, view *member.View, pace replicator.Pace, bucket string) *Service {
 	return &Service{local: local, view: view, pace: pace, bucket: bucket}
 }
+
+// OwnKey returns the catalog's key of an object in the cluster's own bucket.
+func (svc *Service) OwnKey(name string) string { return catalog.ObjectKey(svc.bucket, name) }
 
 // Attach gives the service the node's blobs and their keepers. It must come before [member.View.Serve].
 func (svc *Service) Attach(blobs *blobdir.Dir, keeper *replicator.Keeper, coded *shards.Keeper) {

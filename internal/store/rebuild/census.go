@@ -145,7 +145,7 @@ func (c census) damage() (Damage, error) {
 				d.Survivors[g], d.Gone = founder.Member.Name, append(d.Gone, g)
 			}
 		} else if r.Closed || c.stuck(g) {
-			d.Survivors[g] = c.longest(g).Member.Name
+			d.Survivors[g], d.Closed = c.longest(g).Member.Name, d.Closed || r.Closed
 		}
 	}
 	return d, nil

@@ -63,6 +63,8 @@ type Damage struct {
 	Gone []int `cbor:",omitempty"`
 	// Copies says that some are so because their disks are copies.
 	Copies bool `cbor:",omitempty"`
+	// Closed says that some are so because they were closed: the controllers have seen them further on, or a recovery has begun.
+	Closed bool `cbor:",omitempty"`
 	// Stripes counts those that have a quorum, and are so because all copies of an object are lost, or too many of its shards.
 	Stripes int `cbor:",omitempty"`
 }
@@ -242,6 +244,9 @@ func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, e
 func (svc *Service) serveReopen(ctx context.Context, closed []int) (struct{}, error) {
 	if !svc.view.Serving() {
 		return struct{}{}, member.ErrStarting
+	}
+	if err := svc.forgetPulse(ctx); err != nil {
+		return struct{}{}, err
 	}
 	for _, g := range closed {
 		if g < 0 || g >= svc.view.Groups() {

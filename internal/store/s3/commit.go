@@ -42,6 +42,7 @@ type commitStream struct {
 	outcomes []byte
 	writing  bool
 	seats    string // as the client last heard them
+	alerts   uint64 // likewise
 }
 
 func (q *request) streamCommits() error {
@@ -161,6 +162,9 @@ func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
 	defer s.mu.Unlock()
 	if out.Room = room; seats != s.seats {
 		out.Seats, s.seats = seats, seats
+	}
+	if alerts := s.backend.Alerts(); alerts != s.alerts {
+		out.Alert, s.alerts = true, alerts
 	}
 	if s.outcomes = append(s.outcomes, record.Encode(out)...); s.writing {
 		return status

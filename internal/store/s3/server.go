@@ -53,6 +53,8 @@ type Backend interface {
 	Read(ctx context.Context, key string, o catalog.Object, off, n int64, w io.Writer) error
 	// Hints returns what [blob.GroupsHeader] and [blob.RoomHeader] tell.
 	Hints() (seats string, room blob.Room)
+	// Alerts counts the times that the node has heard of a lost object.
+	Alerts() uint64
 	// Free returns how many more bytes of large objects the store takes now, if that is known.
 	Free() (bytes int64, known bool)
 	// Lag returns how long goroutines have had to wait for a processor of late.

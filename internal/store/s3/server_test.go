@@ -174,6 +174,8 @@ func (recorder) Free() (int64, bool) { return 1000, true }
 
 func (recorder) Lag() time.Duration { return 0 }
 
+func (recorder) Alerts() uint64 { return 0 }
+
 func (recorder) Hints() (string, blob.Room) { return "L", blob.Short }
 
 func (r recorder) Land(ctx context.Context, c catalog.Command, _ []byte) error { return r.Do(ctx, c) }

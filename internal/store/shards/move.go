@@ -234,7 +234,7 @@ func (v *survey) nextStep(group int, s *catalog.Stripe) (step, error) {
 
 // affordsCopies reports whether the active members have room for all stripes as copies, and a group's holders for more of them.
 func (v *survey) affordsCopies(group int) bool {
-	growth := float64(roster.Copies*erasure.Wide.Data)/float64(erasure.Wide.Shards()) - 1
+	growth := float64(roster.Copies*erasure.WideV5.Data)/float64(erasure.WideV5.Shards()) - 1 // That of the thriftiest code.
 	var needed, size float64
 	for _, site := range v.sites {
 		f := v.fills[site.ID]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
@@ -31,7 +32,7 @@ func (m *model) add(count int, size int64, share float64) *model {
 }
 
 func (m *model) survey() *survey {
-	r := &roster.Roster{Members: slices.Clone(m.members)}
+	r := &roster.Roster{Members: slices.Clone(m.members), Level: uint32(version.Current)}
 	return newSurvey(r, func(id roster.NodeID) member.Fill { return m.fills[id-1] }, func(id roster.NodeID) bool { return !m.members[id-1].Away }, nil)
 }
 
@@ -115,5 +116,39 @@ func TestSmallDisksDoNotBoundWhatLargeOnesHold(t *testing.T) {
 		if new(model).add(c.small, terabyte, 0.1).add(c.large, 8*terabyte, 0.1).survey().place(&p); p.Code != c.want {
 			t.Errorf("%d small disks and %d large ones have the code %v, want %v", c.small, c.large, p.Code, c.want)
 		}
+	}
+}
+
+func TestEveryStripeOutlivesAZoneAndTwoMoreDisks(t *testing.T) {
+	for _, nodes := range []int{9, 15, 48, 400} {
+		m := new(model).add(nodes, terabyte, 0.3)
+		v := m.survey()
+		for i := range int64(200) {
+			p, inZone := catalog.Plan{Size: 1 << (20 + i%3)}, map[string]int{}
+			if !v.place(&p) {
+				t.Fatal("a pack is not coded")
+			}
+			for _, id := range p.Nodes[:p.Code.Shards()] {
+				inZone[m.members[id-1].Zone]++
+			}
+			if slices.Max(slices.Collect(maps.Values(inZone)))+2 > p.Code.Parity {
+				t.Fatalf("among %d nodes, the code %v lies as %v", nodes, p.Code, inZone)
+			}
+		}
+	}
+}
+
+func TestAStoreOfVersion5KeepsToItsCodes(t *testing.T) {
+	m := new(model).add(15, terabyte, 0.3)
+	v := newSurvey(&roster.Roster{Members: m.members, Level: 5}, func(id roster.NodeID) member.Fill { return m.fills[id-1] }, func(roster.NodeID) bool { return true }, nil)
+	for size, want := range map[int64]erasure.Code{1 << 20: erasure.NarrowV5, 4 << 20: erasure.WideV5} {
+		if p := (catalog.Plan{Size: size}); !v.place(&p) || p.Code != want {
+			t.Errorf("a pack of %d bytes has the code %v", size, p.Code)
+		}
+	}
+	upgraded := *v.of
+	upgraded.Level = uint32(version.Current)
+	if next := newSurvey(&upgraded, func(id roster.NodeID) member.Fill { return m.fills[id-1] }, func(roster.NodeID) bool { return true }, v); next.thriftiest != erasure.Wide {
+		t.Errorf("after the upgrade the code is %v", next.thriftiest)
 	}
 }

@@ -22,6 +22,8 @@ type Account struct {
 	Copy    bool `cbor:",omitempty"`
 	// Aside says that it keeps metadata which it has set aside.
 	Aside bool `cbor:",omitempty"`
+	// Going says that its run is about to end.
+	Going bool `cbor:",omitempty"`
 	// Held lists the groups in which it waits for a recovery.
 	Held []int `cbor:",omitempty"`
 }
@@ -33,7 +35,7 @@ func (disk *Disk) ServeAccount(context.Context, struct{}) (Account, error) {
 
 func (disk *Disk) account() Account {
 	a := Account{Member: disk.view.Member(), Roster: disk.view.Roster(), Waiting: !disk.view.Serving(), Copy: disk.doubt.Load().Copy, Held: disk.held()}
-	a.Aside = disk.view.HasAside()
+	a.Aside, a.Going = disk.view.HasAside(), disk.going.Load()
 	for g := range a.Roster.Placement {
 		a.Reports, a.Logs = append(a.Reports, disk.local.Host.Report(g)), append(a.Logs, disk.local.Host.LogEnd(g))
 	}

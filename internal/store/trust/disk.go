@@ -45,10 +45,10 @@ type Disk struct {
 	// refuters has, by ID, each roster.Member that has seen this copy further on. Admitted says that the run no longer looks at them.
 	refuters sync.Map
 	admitted atomic.Bool
-	// lastContacts are the peers that were in touch with the disk as its last run ended.
-	lastContacts []roster.NodeID
 	// vouched is set by [Disk.Vouch].
 	vouched atomic.Bool
+	// going is set by [Disk.AwaitTurn].
+	going atomic.Bool
 	// pruned is the last roster whose former members' anchors were removed. [Disk.KeepAnchor] owns it.
 	pruned *roster.Roster
 }
@@ -64,7 +64,6 @@ func Open(local *member.Local, view *member.View, cfg Config) (*Disk, error) {
 		return nil, err
 	}
 	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), contacts: contacts, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
-	disk.lastContacts = contacts.saved.Nodes
 	disk.doubt.Store(new(disk.findDoubt()))
 	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp) }) }
 	return disk, nil

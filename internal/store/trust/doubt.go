@@ -30,7 +30,7 @@ type Doubt struct {
 func (d Doubt) waitsFor(members []string) error {
 	advice := "so start each, on an empty directory if its disk is lost"
 	if !d.Copy {
-		advice += "; failing that, if no store disk is a snapshot that was put back, run 'stet node recover --vouch'"
+		advice += "; if one stays away or is empty, and no store disk is a snapshot that was put back, run 'stet node recover --vouch'"
 	}
 	return fmt.Errorf("only %s can tell whether this disk is an old copy: %s, %s", strings.Join(members, " and "), d.Why, advice)
 }
@@ -154,15 +154,14 @@ func (disk *Disk) gaveWay(m roster.Member) bool {
 	return disk.local.Client.Call(ctx, disk.view.AsCalled(m).Addr, AccountPath, struct{}{}, &a) == nil && a.Aside
 }
 
-// needsWordOf reports whether this disk could open a group without a member, together with others that were all out of touch with it.
+// needsWordOf reports whether this disk could open a group without a member.
 // An empty directory in that member's place is no consent to that: its volume may only be unmounted, and hold what this disk has forgotten.
-// One that was in touch would have seen a snapshot's original go on.
+// No third node can rule that out: it may have gone away, or been cut off, just as a snapshot was made.
 func (disk *Disk) needsWordOf(c Census, member roster.NodeID) bool {
-	inTouch := func(a Account) bool { return slices.Contains(disk.lastContacts, a.Member.ID) }
 	for g := range c[0].Logs {
 		seats, own := disk.ownSeats(c, g)
 		shared := own && slices.ContainsFunc(seats.All(), func(id uint64) bool { return roster.NodeOf(id) == member })
-		if present := c.Present(seats.Voters); shared && 2*len(present) > len(seats.Voters) && !slices.ContainsFunc(present, inTouch) {
+		if shared && 2*len(c.Present(seats.Voters)) > len(seats.Voters) {
 			return true
 		}
 	}

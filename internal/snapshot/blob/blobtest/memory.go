@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -28,6 +29,8 @@ type Fault func(op Op, apply func() error) error
 type Memory struct {
 	// Groups, if set before the first call, makes it pass for a store that takes batches.
 	Groups int
+	// Alerted is what [Memory.Alerts] returns.
+	Alerted atomic.Uint64
 
 	mu      sync.Mutex
 	objects map[string][]byte
@@ -58,6 +61,9 @@ func (m *Memory) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	}
 	return blob.CommitInTurn(ctx, m, c)
 }
+
+// Alerts implements [blob.Store].
+func (m *Memory) Alerts() uint64 { return m.Alerted.Load() }
 
 // Group implements [blob.Store].
 func (m *Memory) Group(key string) int {

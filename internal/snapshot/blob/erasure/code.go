@@ -19,10 +19,11 @@ type Code struct {
 	Data, Parity int
 }
 
-// The codes in use. Over three zones, Narrow and Wide outlive a zone and one more disk, as three copies do.
+// The codes in use. Over three zones, Narrow and Wide outlive a zone and two more disks. A store of version 5 writes
+// the two others, which take as many nodes and outlive one disk less.
 var (
-	Narrow = Code{Data: 5, Parity: 4}
-	Wide   = Code{Data: 7, Parity: 5}
+	Narrow, Wide     = Code{Data: 4, Parity: 5}, Code{Data: 6, Parity: 6}
+	NarrowV5, WideV5 = Code{Data: 5, Parity: 4}, Code{Data: 7, Parity: 5}
 )
 
 // Copies returns the code whose n shards are each the whole object.
@@ -37,15 +38,15 @@ func (c Code) Valid() bool { return c.Data > 0 && c.Parity > 0 && max(c.Data, c.
 // Shards returns the number of all shards.
 func (c Code) Shards() int { return c.Data + c.Parity }
 
-// PerZone returns how many shards a zone may hold, if the object is to outlive it and one more disk.
-func (c Code) PerZone() int { return c.Parity - 1 }
+// PerZone returns how many shards a zone may hold.
+func (c Code) PerZone() int { return c.Shards() / 3 }
 
 // Quorum returns how many shards must be synced before an object is acknowledged. They outlive any zone.
 func (c Code) Quorum() int {
 	if c.IsCopies() {
 		return 2
 	}
-	return c.Data + c.PerZone()
+	return c.Shards() - 1
 }
 
 // shardUnit is the width of the vector instructions.

@@ -21,7 +21,7 @@ func content(size int) []byte {
 }
 
 func TestTheParityIsWhatWasStored(t *testing.T) {
-	for code, want := range map[Code]uint32{Narrow: 0xc3051d87, Wide: 0xbf959e6e} {
+	for code, want := range map[Code]uint32{NarrowV5: 0xc3051d87, WideV5: 0xbf959e6e, Narrow: 0x15ef95f, Wide: 0xc95e0227} {
 		if shards, _ := code.Encode(content(100_000)); Sum(bytes.Join(shards, nil)) != want {
 			t.Errorf("%v gives %#x", code, Sum(bytes.Join(shards, nil)))
 		}
@@ -31,7 +31,7 @@ func TestTheParityIsWhatWasStored(t *testing.T) {
 func TestAReadIsRightWhileEachBlockHasEnoughShards(t *testing.T) {
 	const fine, missing, hung = -1, -2, -3 // Any other fate is the number of a damaged block.
 	rapid.Check(t, func(t *rapid.T) {
-		code := rapid.SampledFrom([]Code{Narrow, Wide}).Draw(t, "code")
+		code := rapid.SampledFrom([]Code{Narrow, Wide, NarrowV5, WideV5}).Draw(t, "code")
 		data := content(rapid.IntRange(1, 20*Block).Draw(t, "size"))
 		shards, _ := code.Encode(data)
 		order, gone := rapid.Permutation(rand.New(rand.NewPCG(1, 1)).Perm(code.Shards())).Draw(t, "order"), rapid.IntRange(0, code.Parity).Draw(t, "gone")
@@ -86,7 +86,7 @@ func TestAReadFailsWithoutEnoughShards(t *testing.T) {
 
 func TestFoldsShowAFlippedBitInAnyShard(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		code := rapid.SampledFrom([]Code{Narrow, Wide}).Draw(t, "code")
+		code := rapid.SampledFrom([]Code{Narrow, Wide, NarrowV5, WideV5}).Draw(t, "code")
 		shards, _ := code.Encode(content(rapid.IntRange(1, 100_000).Draw(t, "size")))
 		absent, step := rapid.IntRange(-1, code.Shards()-1).Draw(t, "absent"), rapid.IntRange(1, 9000).Draw(t, "step")
 		consistent := func() bool {

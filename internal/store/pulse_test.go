@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/store/trust"
+)
+
+func TestAStoreThatHasGoneBackClosesForARecovery(t *testing.T) {
+	t.Parallel()
+	c, rng, confirmed := startCluster(t, 3), rand.New(rand.NewPCG(1, 1)), uint64(0)
+	pulse := func() {
+		t.Helper()
+		c.eventually("pulse", func() error {
+			next, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() {})
+			if errors.Is(err, recovery.ErrWentBack) {
+				t.Fatal(err)
+			} else if err == nil {
+				confirmed = next
+			}
+			return err
+		})
+	}
+	objects := c.fill(0, "before", 6)
+	pulse()
+	c.powerOff(rng, c.all()...)
+	var disks []*vfs.MemFS
+	var hosts []trust.Machine
+	c.each(func(i int) { disks, hosts = append(disks, c.copyDisk(i)), append(hosts, restarted(c.nodes[i].host)) })
+	c.each(c.start)
+	pulse()
+	c.powerOff(rng, c.all()...)
+	for i, n := range c.nodes {
+		n.setDisk(disks[i])
+		n.host = hosts[i]
+		c.start(i)
+	}
+	admin, _ := c.operator(0)
+	c.eventually("close every group", func() error {
+		if _, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() { t.Fatal("the store passes for sound") }); err == nil {
+			t.Fatal("the pulse goes on")
+		}
+		if d, err := admin.Assess(t.Context(), c.nodes[0].cfg.Listen); err != nil || len(d.Survivors) < d.Groups {
+			return errors.Join(errors.New("some are open"), err)
+		}
+		return nil
+	})
+	c.expectNoAnswer(1, "before0")
+	d := c.rebuild(admin, 0)
+	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
+	pulse()
+	c.expect(1, objects)
+}

@@ -1,0 +1,23 @@
+# Snapshots of all store machines lost work without a report
+
+Found by a model as tester, after [the journal](a-cold-backup-of-all-store-nodes.md) had left it open.
+
+**How it showed.** All store machines came back from snapshots, with their marks and anchors. Acknowledged work was gone, there was no `last_loss`, and an epoch and a generation were used again.
+
+**Cause.** To the store those are the bytes of a power cut. The controllers had seen it further on, and had noted that only for actors at rest.
+
+**Fix.** The leader raises `control/pulse` twice a second, and notes each confirmed value in the index. If it reads a lower one it writes `went back`, and the store closes all groups for `stet node recover`, which deletes the pulse.
+A controller that has restarted acts only after its first reading of the pulse.
+
+| Option | Why not |
+|---|---|
+| Use `control/serial` | It stands still while actors only commit, and a recovery could not delete it without letting old copies of etcd pass. |
+| Have the leader fence every head | Removed actors and revoked tokens would come back unasked, and the originals could no longer be put back. |
+| Have workers witness the store | One stolen worker could then close it. |
+| Have a refuted node count itself a copy | Nodes that hear of it one after another each take the others for originals. |
+
+**Cost.** Two small swaps in the store and two writes to etcd each second, also in an idle cluster. A controller's first term also needs the pulse's group.
+
+**Left.** Nothing tells if the index has gone back too or is lost, or if the snapshots are from the leader's last half second. A leader that has stayed up can act for about a second before the store closes. Other makers' stores have no pulse.
+
+**Tests.** `TestAStoreThatHasGoneBackClosesForARecovery`, and on a cluster `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery`.
