@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -182,6 +183,16 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 			}
 		}
 	}
+	admin, _ := c.operator(2)
+	c.eventually("vouch for the rebooted node if the wipe has overtaken it", func() error {
+		s, err := c.status(2)
+		if strings.HasPrefix(s.Reason, "only store-1 can tell") {
+			_, err = admin.Vouch(t.Context(), c.nodes[2].cfg.Listen)
+		} else if s.State == Joining {
+			err = errors.New(s.Reason)
+		}
+		return err
+	})
 	c.waitReady()
 	w.progress()
 	stopReading()

@@ -35,6 +35,8 @@ func (c *cluster) waitLost(want ...string) {
 func startWithLostPack(t *testing.T, block int) *cluster {
 	c := startCluster(t, 3)
 	c.put(0, "pack", content(1, blobdir.Small))
+	c.waitBlobs(3, c.all()...)
+	c.waitReady() // A scrub passes over an object that its node has yet to apply.
 	for i := range 3 {
 		c.damage(i, block)
 	}

@@ -37,7 +37,9 @@ func (disk *Disk) dispensable() bool {
 	}
 	for g := range c[0].Logs {
 		seats, own := disk.ownSeats(c, g)
-		voters := slices.DeleteFunc(c[1:].Present(seats.Voters), func(a Account) bool { return a.Reports[g].Index == 0 })
+		voters := slices.DeleteFunc(c[1:].Present(seats.Voters), func(a Account) bool { // One with older seats may count on this node.
+			return a.Reports[g].Index == 0 || a.Reports[g].Seats.Since != seats.Since
+		})
 		if own && 2*len(voters) <= len(seats.Voters) {
 			return false
 		}
