@@ -8,7 +8,7 @@ PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin
 declare -A package_of=(
   [mkfs.ext4]=e2fsprogs [curl]=curl [jq]=jq [gcc]=build-essential [make]=build-essential [git]=git
   [chromium]=chromium [perl]=perl [node]=nodejs [python3]=python3 [javac]=default-jdk-headless
-  [pip3]=python3-pip [npm]=npm [busybox]=busybox [setfattr]=attr [bwrap]=bubblewrap [ip]=iproute2 [nft]=nftables [pgrep]=procps
+  [pip3]=python3-pip [npm]=npm [busybox]=busybox [setfattr]=attr [bwrap]=bubblewrap [ip]=iproute2 [nft]=nftables [pgrep]=procps [strace]=strace
 )
 if [[ ${1:-} == lint ]]; then
   package_of+=([shellcheck]=shellcheck [pyflakes3]=pyflakes3 [mypy]=mypy)

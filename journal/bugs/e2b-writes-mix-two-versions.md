@@ -4,10 +4,10 @@
 
 **Cause.** Every write was copied over the old bytes.
 
-**Fix.** A file is replaced by a rename again, unless it has another link or is open, which a write lease tells. A download and a write in place each claim the inode first: the download waits for the write, and the write renames if it meets a download.
-The first form still mixed large files: root writes those, and may lease only its own. It now takes the owner's id for that call.
+**Fix.** The draft has a second name while it is copied, and a restart that finds that name finishes the copy. A download and a write in place each claim the inode first: the download waits for the write, and the write renames if it meets a download.
+The first form renamed unless the file had another link or was open, which a write lease told. That still mixed linked files, and the tester showed that the lease failed a program's `open` with `O_NONBLOCK`.
 A shared `flock` for downloads was rejected, as it would fail the program's own. Swapping the two files for the time of the copy would lose what a program appends meanwhile.
 
-**Left.** A file that is open or linked can still be left mixed, as at E2B, if all processes end during the copy. A watch on the file itself, and not on its directory, ends with the rename, as it did in eef90c09.
+**Left.** As at E2B, the actor's own programs can read a mixture during the copy, and one stays if they kill the writer.
 
-**Tests.** `TestOnlyASharedFileIsWrittenInPlace`, `TestAWriteInPlaceLeavesADownloadWhole` and `TestADownloadWaitsForAWriteInPlace`.
+**Tests.** `TestARestartFinishesAWriteInPlace`, `TestAWriteInPlaceLeavesADownloadWhole` and `TestADownloadWaitsForAWriteInPlace`.

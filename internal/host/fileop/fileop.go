@@ -35,7 +35,7 @@ const (
 	Rename Kind = "rename"
 	// Remove removes a file, or a directory with all in it.
 	Remove Kind = "remove"
-	// discard removes the drafts for a path of the process whose pid is the argument.
+	// discard removes the drafts for a path of the process whose pid is the argument. A plus sign says that it ran until the restart.
 	discard Kind = "discard"
 )
 

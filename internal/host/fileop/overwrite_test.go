@@ -1,8 +1,10 @@
 package fileop
 
 import (
+	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,17 +18,20 @@ func (h home) overwrite(name, text string) {
 	must(h.T, err)
 }
 
-// A new inode shows that no instant had a mixture.
-func TestOnlyASharedFileIsWrittenInPlace(t *testing.T) {
-	h := newHome(t)
-	h.sh("echo old | tee alone linked open; ln linked link")
-	held, err := os.Open(filepath.Join(h.dir, "open"))
-	must(t, err)
-	defer held.Close()
-	for name, inPlace := range map[string]bool{"alone": false, "linked": true, "open": true} {
-		before := h.sh("stat -c %i " + name)
-		if h.overwrite(name, "new"); h.sh("stat -c %i "+name) == before != inPlace || h.sh("cat "+name) != "new" {
-			t.Errorf("%s has %q, and is not in place: %v", name, h.sh("cat "+name), inPlace)
+// The writer is killed at the call that would end its copy.
+func TestARestartFinishesAWriteInPlace(t *testing.T) {
+	for sign, want := range map[string]string{"+": "new", "": "new and more"} {
+		h := newHome(t)
+		h.sh("echo old and more >f; ln f link")
+		write := h.command(Op{Write, "f", InPlace}, "new")
+		tracer := exec.CommandContext(t.Context(), "strace", append([]string{"-o", os.DevNull, "-e", "inject=ftruncate:error=EIO:signal=KILL", write.Path}, write.Args[1:]...)...)
+		tracer.Env, tracer.Dir, tracer.ExtraFiles, tracer.Stdin = write.Env, write.Dir, write.ExtraFiles, write.Stdin
+		if err := tracer.Run(); errors.Is(err, exec.ErrNotFound) {
+			t.Skip(err)
+		}
+		_, err := h.run(Op{discard, "f", sign + h.sh("ls -A | sed -n '/-whole/d; s/.stet-write-//p'")}, "")
+		if got := h.sh("cat link; echo; ls -A"); err != nil || got != want+" f link" {
+			t.Errorf("with %q before the pid: %q, %v", sign, got, err)
 		}
 	}
 }

@@ -35,7 +35,9 @@ func (s *Set) Undos() (undos []Spec) {
 	for _, c := range s.List() {
 		if _, exit := c.Status(); c.Undo != nil && c.Pid != 0 && (exit == nil || *exit == exitKilled) {
 			undo := Spec{ID: "undo-" + rand.Text()[:12], Args: slices.Clone(c.Undo.Args), Dir: c.Undo.Dir, User: c.Undo.User, Ephemeral: true}
-			if c.Undo.WithPid {
+			if c.Undo.WithPid && exit == nil {
+				undo.Args = append(undo.Args, "+"+strconv.Itoa(c.Pid))
+			} else if c.Undo.WithPid {
 				undo.Args = append(undo.Args, strconv.Itoa(c.Pid))
 			}
 			undos = append(undos, undo)

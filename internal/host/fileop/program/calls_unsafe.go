@@ -74,7 +74,3 @@ func isMountRoot(path string) (bool, error) {
 	err := failure(syscall.Syscall6(sysStatx, uintptr(dir), uintptr(text(path)), atNoFollow, 0, uintptr(unsafe.Pointer(&st)), 0))
 	return st.attributes&attrMountRoot != 0, err
 }
-
-func setLease(fd, kind int) error {
-	return failure(syscall.RawSyscall(syscall.SYS_FCNTL, uintptr(fd), syscall.F_SETLEASE, uintptr(kind)))
-}

@@ -71,7 +71,8 @@ func temporaryOf(pid int, path string, n int) string {
 }
 
 // discard removes what a process that has ended has made beside path, as a rename does, or beside where that leads, as a write does.
-func discard(path string, pid int) error {
+// If nothing has run since, it first finishes that one's write in place.
+func discard(path string, pid int, fresh bool) error {
 	target, err := follow(path)
 	for _, beside := range []string{trimSlashes(path), target} {
 		for n := 0; err == nil; n++ {
@@ -79,6 +80,10 @@ func discard(path string, pid int) error {
 			if _, missing := find(syscall.Lstat, draft); missing != nil {
 				break
 			}
+			if fresh {
+				finish(target, draft)
+			}
+			_ = syscall.Unlink(draft + whole) // Few have that name.
 			err = removeEntry(atWorkingDir, draft, 0)
 		}
 	}

@@ -7,8 +7,8 @@ import "syscall"
 const InPlace = "user.stet-in-place= "
 
 // overwrite copies a whole new file into the one at path, for those who have that open or under another name.
-// It begins only if there may be such, and no download is under way, and once it has locked that file and reserved the room.
-// Otherwise, and after a failure, the caller renames the new file.
+// It begins only if no download is under way, and once it has locked that file and reserved the room.
+// Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [finish].
 func overwrite(path, filled, attributes string) (done bool) {
 	st, err := find(syscall.Stat, filled)
 	var from, to int // The process ends with the write, and that closes them.
@@ -18,7 +18,7 @@ func overwrite(path, filled, attributes string) (done bool) {
 	if err == nil {
 		to, err = syscall.Open(path, syscall.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	}
-	if err != nil || unshared(to) {
+	if err != nil {
 		return false
 	}
 	const keepSize = 1
@@ -35,23 +35,24 @@ func overwrite(path, filled, attributes string) (done bool) {
 	if err == nil {
 		err = setAttributes(to, attributes)
 	}
-	if err == nil {
-		err = pour(from, to, st.Size)
-	}
-	if err == nil {
-		err = syscall.Ftruncate(to, st.Size)
-	}
-	return err == nil
-}
-
-// unshared reports whether fd is known to be the only way to its file, apart from one name. The kernel grants a write lease only then.
-func unshared(fd int) bool {
-	var st syscall.Stat_t
-	if syscall.Fstat(fd, &st) != nil || st.Nlink != 1 {
+	if err != nil || syscall.Link(filled, filled+whole) != nil {
 		return false
 	}
-	// An actor's root may lease only its own files. Initialization keeps to one thread, and these calls report no failure.
-	_ = syscall.Setfsuid(int(st.Uid))
-	defer syscall.Setfsuid(syscall.Geteuid()) //nolint:errcheck // As above.
-	return setLease(fd, syscall.F_WRLCK) == nil && setLease(fd, syscall.F_UNLCK) == nil
+	defer syscall.Unlink(filled + whole) //nolint:errcheck // It has just been made.
+	return pour(from, to, st.Size) == nil && syscall.Ftruncate(to, st.Size) == nil
+}
+
+const whole = "-whole"
+
+// finish completes the overwrite of path from a draft, if the end of all processes has interrupted that.
+func finish(path, draft string) {
+	st, err := find(syscall.Lstat, draft+whole)
+	if err != nil {
+		return
+	}
+	from, _ := syscall.Open(draft+whole, syscall.O_RDONLY|syscall.O_NOFOLLOW, 0) // The copy shows any failure.
+	to, _ := syscall.Open(path, syscall.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if pour(from, to, st.Size) != nil || syscall.Ftruncate(to, st.Size) != nil {
+		_ = syscall.Rename(draft+whole, path) // Nothing else is left to try.
+	}
 }

@@ -70,7 +70,7 @@ func run(kind, path, arg string) (err error) {
 		if err != nil {
 			return syscall.EINVAL
 		}
-		return discard(path, pid)
+		return discard(path, pid, hasPrefix(arg, "+"))
 	case "rename":
 		if arg, err = expand(arg); err != nil {
 			return err
