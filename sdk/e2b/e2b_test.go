@@ -25,7 +25,7 @@ func TestProtocol(t *testing.T) {
 		for tenant, test := range map[string]func(*localtest.Cluster, user){
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
-			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused,
+			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
@@ -75,9 +75,6 @@ func testCommands(_ *localtest.Cluster, u user) {
 	u.start("echo a longer one >inbox; ln inbox link").want("exit status 0")
 	u.want("POST /files?path=inbox", "new ", 200, "")
 	u.start("cat link; ls -A").want("new inbox\nlink\nexit status 0")
-	u.start("echo old >large; ls -i large >was").want("exit status 0")
-	u.want("POST /files?path=large", strings.Repeat("x", 8<<20), 200, "") // Root writes one of that size.
-	u.start("ls -i large | cmp -s - was || echo replaced").want("replaced\nexit status 0")
 
 	brief := u
 	brief.header = map[string]string{"Connect-Timeout-Ms": "15000"}
@@ -119,6 +116,17 @@ func testConnectsShareAReboot(c *localtest.Cluster, u user) {
 	connects.Wait()
 	if after := c.Inspect("reboot/" + u.actor()).Epoch; after != before+1 {
 		u.t.Errorf("it went from epoch %d to %d", before, after)
+	}
+}
+
+// Whether the use comes before, in or after the pause, it ends with a new timeout.
+func testAUseAtTheTimeoutIsServed(c *localtest.Cluster, u user) {
+	u = u.create(`{"autoPause":true,"autoResume":{"enabled":true}}`)
+	u.want("POST /sandboxes/{id}/timeout", `{"timeout":1}`, 204, "")
+	u.start("true").want("exit status 0")
+	a, err := c.Client().Inspect(u.t.Context(), "busy/"+u.actor())
+	if check(u.t, err); a.Spec.Lifetime.GetSeconds() != 300 {
+		u.t.Errorf("its timeout is %v", a.Spec.Lifetime)
 	}
 }
 

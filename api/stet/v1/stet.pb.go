@@ -2677,7 +2677,9 @@ type UpdateRequest struct {
 	Labels       map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RemoveLabels []string          `protobuf:"bytes,43,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	// If set, its rules from now on. Connections that they do not allow are reset. 0.0.0.0/0 alone allows all.
-	Outbound      *Outbound `protobuf:"bytes,44,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	Outbound *Outbound `protobuf:"bytes,44,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	// If set, lifetime shortens only the one that ends then, and none that another call has set since.
+	SeenExpires   *timestamppb.Timestamp `protobuf:"bytes,45,opt,name=seen_expires,json=seenExpires,proto3" json:"seen_expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2778,6 +2780,13 @@ func (x *UpdateRequest) GetRemoveLabels() []string {
 func (x *UpdateRequest) GetOutbound() *Outbound {
 	if x != nil {
 		return x.Outbound
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetSeenExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SeenExpires
 	}
 	return nil
 }
@@ -2987,8 +2996,10 @@ type RestartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// If not empty, its whole command from now on. No Entrypoint goes before it.
-	Args          []string `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
-	RequestId     string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Args      []string `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
+	RequestId string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If not 0, it is refused unless the actor is still suspended in that generation.
+	SuspendedIn   uint64 `protobuf:"varint,4,opt,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3042,6 +3053,13 @@ func (x *RestartRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *RestartRequest) GetSuspendedIn() uint64 {
+	if x != nil {
+		return x.SuspendedIn
+	}
+	return 0
 }
 
 type RestartResponse struct {
@@ -5296,7 +5314,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
 	"\x05_cpusB\x14\n" +
-	"\x12_suspend_at_expiry\"\xcb\x03\n" +
+	"\x12_suspend_at_expiry\"\x8a\x04\n" +
 	"\rUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
@@ -5308,7 +5326,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04cpus\x18) \x01(\x01H\x01R\x04cpus\x88\x01\x01\x12:\n" +
 	"\x06labels\x18* \x03(\v2\".stet.v1.UpdateRequest.LabelsEntryR\x06labels\x12#\n" +
 	"\rremove_labels\x18+ \x03(\tR\fremoveLabels\x12-\n" +
-	"\boutbound\x18, \x01(\v2\x11.stet.v1.OutboundR\boutbound\x1a9\n" +
+	"\boutbound\x18, \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12=\n" +
+	"\fseen_expires\x18- \x01(\v2\x1a.google.protobuf.TimestampR\vseenExpires\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\t\n" +
@@ -5327,12 +5346,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\"8\n" +
 	"\x10RollbackResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"W\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"z\n" +
 	"\x0eRestartRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"7\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
+	"\fsuspended_in\x18\x04 \x01(\x04R\vsuspendedIn\"7\n" +
 	"\x0fRestartResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"$\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
@@ -5659,93 +5679,94 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	85, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
 	80, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
 	1,  // 42: stet.v1.UpdateRequest.outbound:type_name -> stet.v1.Outbound
-	2,  // 43: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 44: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 45: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	2,  // 46: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
-	86, // 47: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	39, // 48: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	43, // 49: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	85, // 50: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	81, // 51: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	82, // 52: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	2,  // 53: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
-	83, // 54: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	84, // 55: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	86, // 56: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	68, // 57: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	68, // 58: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 59: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 60: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 61: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 62: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 63: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 64: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 65: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 66: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 67: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 68: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 69: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 70: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 71: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	58, // 72: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
-	60, // 73: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
-	31, // 74: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 75: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 76: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
-	38, // 77: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	41, // 78: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	44, // 79: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	46, // 80: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	48, // 81: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	50, // 82: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	52, // 83: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	54, // 84: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
-	56, // 85: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
-	62, // 86: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	64, // 87: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	66, // 88: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	69, // 89: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	71, // 90: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	73, // 91: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 92: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 93: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 94: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 95: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 96: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 97: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 98: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 99: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 100: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 101: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 102: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 103: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 104: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	59, // 105: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
-	61, // 106: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
-	32, // 107: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 108: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 109: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
-	40, // 110: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	42, // 111: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	45, // 112: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	47, // 113: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	49, // 114: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	51, // 115: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	53, // 116: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	55, // 117: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
-	57, // 118: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
-	63, // 119: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	65, // 120: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	67, // 121: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	70, // 122: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	72, // 123: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	74, // 124: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	92, // [92:125] is the sub-list for method output_type
-	59, // [59:92] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	86, // 43: stet.v1.UpdateRequest.seen_expires:type_name -> google.protobuf.Timestamp
+	2,  // 44: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 45: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 46: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	2,  // 47: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
+	86, // 48: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	39, // 49: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	43, // 50: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	85, // 51: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	81, // 52: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	82, // 53: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	2,  // 54: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
+	83, // 55: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	84, // 56: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	86, // 57: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	68, // 58: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	68, // 59: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 60: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 61: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 62: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 63: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 64: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 65: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 66: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 67: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	22, // 68: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	24, // 69: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	26, // 70: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	28, // 71: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	30, // 72: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	58, // 73: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
+	60, // 74: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
+	31, // 75: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	34, // 76: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	36, // 77: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
+	38, // 78: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	41, // 79: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	44, // 80: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	46, // 81: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	48, // 82: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	50, // 83: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	52, // 84: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	54, // 85: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	56, // 86: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
+	62, // 87: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	64, // 88: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	66, // 89: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	69, // 90: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	71, // 91: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	73, // 92: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 93: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 94: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 95: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 96: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 97: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 98: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	21, // 99: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	21, // 100: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	23, // 101: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	25, // 102: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	27, // 103: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	29, // 104: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	33, // 105: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	59, // 106: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
+	61, // 107: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
+	32, // 108: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	35, // 109: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 110: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
+	40, // 111: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	42, // 112: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	45, // 113: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	47, // 114: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	49, // 115: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	51, // 116: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	53, // 117: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	55, // 118: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	57, // 119: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
+	63, // 120: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	65, // 121: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	67, // 122: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	70, // 123: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	72, // 124: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	74, // 125: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	93, // [93:126] is the sub-list for method output_type
+	60, // [60:93] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

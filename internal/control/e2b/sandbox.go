@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -245,7 +246,7 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 		return rpc.Errorf(connect.CodeUnavailable, "the store does not answer: try again")
 	}
 	pausedIn := b.actor.Generation
-	first, mode := &v1.UpdateRequest{MemoryBytes: s.memory(), Cpus: s.cpus()}, rebootsLabel
+	first, mode := &v1.UpdateRequest{MemoryBytes: s.memory(), Cpus: s.cpus(), SeenExpires: b.expires()}, rebootsLabel
 	switch {
 	case b.actor.Expires != nil && b.actor.Spec.SuspendAtExpiry:
 		// It has time to start, and no more than a call that wakes it meanwhile would give it.
@@ -256,6 +257,7 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 		first.Lifetime = left
 	}
 	err := b.update(ctx, first)
+	last := &v1.UpdateRequest{Lifetime: left, SeenExpires: b.expires(), RemoveLabels: []string{rebootsLabel}}
 	if err != nil {
 		return err
 	} else if reboot || b.label(mode) != "" {
@@ -266,25 +268,45 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 	if err != nil {
 		return err
 	}
-	return b.update(ctx, &v1.UpdateRequest{Lifetime: left, RemoveLabels: []string{rebootsLabel}})
+	return b.update(ctx, last)
 }
 
-// reboot restarts a sandbox once for all the calls that have found it paused in a generation: they share a request id.
+// expires is never nil.
+func (b sandbox) expires() *timestamppb.Timestamp {
+	return cmp.Or(b.actor.Expires, &timestamppb.Timestamp{})
+}
+
+// prolong gives a sandbox at least that much time. Its timeout may have begun to pause it.
+func (b *sandbox) prolong(ctx context.Context, left *durationpb.Duration) error {
+	if err := b.update(ctx, &v1.UpdateRequest{Lifetime: left, SeenExpires: b.expires()}); err != nil {
+		return err
+	}
+	return b.became(b.stet.Resume(ctx, b.actor.Name))
+}
+
+// reboot restarts a sandbox once for all the calls that have found it paused in a generation. A tenant's share a request id, and a port's come without one of those.
 func (b *sandbox) reboot(ctx context.Context, pausedIn uint64) error {
-	_, err := b.stet.RestartWith(ctx, &v1.RestartRequest{Name: b.actor.Name, RequestId: fmt.Sprintf("reboot-%s-%d", b.actor.Id, pausedIn)})
-	if b.became(b.stet.Inspect(ctx, b.actor.Name)) == nil && err != nil && b.paused() { // The failure may be an earlier call's.
+	_, err := b.stet.RestartWith(ctx, &v1.RestartRequest{Name: b.actor.Name, RequestId: fmt.Sprintf("reboot-%s-%d", b.actor.Id, pausedIn), SuspendedIn: pausedIn})
+	switch {
+	case b.became(b.stet.Inspect(ctx, b.actor.Name)) != nil || err == nil:
+	case b.paused(): // The failure may be an earlier call's.
 		return b.became(b.stet.Restart(ctx, b.actor.Name))
+	case connect.CodeOf(err) == connect.CodeFailedPrecondition && b.actor.State == string(placement.StateRunning):
+		return nil
 	}
 	return err
 }
 
 // wake fails unless the sandbox runs, or this is a use and any use resumes it.
 func (b *sandbox) wake(ctx context.Context, used bool) error {
+	wakes, left := used && b.label(wakesLabel) != "", &durationpb.Duration{Seconds: max(defaultTimeout, b.actor.Spec.Lifetime.GetSeconds())}
 	switch {
-	case b.paused() && used && b.label(wakesLabel) != "":
-		return b.resume(ctx, &durationpb.Duration{Seconds: max(defaultTimeout, b.actor.Spec.Lifetime.GetSeconds())}, size{}, false)
+	case b.paused() && wakes:
+		return b.resume(ctx, left, size{}, false)
 	case b.paused() || b.exited():
 		return notRunning(b.id())
+	case wakes && b.actor.Spec.SuspendAtExpiry && b.actor.Expires != nil && time.Until(b.actor.Expires.AsTime()) < time.Second: // The use would meet the pause.
+		return b.prolong(ctx, left)
 	}
 	return nil
 }
@@ -324,9 +346,7 @@ func (b sandbox) connect(r *http.Request) (reply, error) {
 		status = http.StatusCreated
 		err = b.resume(r.Context(), left, options.size, isFalse(options.Memory))
 	case time.Until(b.actor.Expires.AsTime()) < left.AsDuration(): // That includes one whose resumption has stopped halfway.
-		if err = b.update(r.Context(), &v1.UpdateRequest{Lifetime: left}); err == nil { // Its timeout may have begun to pause it.
-			err = b.became(b.stet.Resume(r.Context(), b.actor.Name))
-		}
+		err = b.prolong(r.Context(), left)
 	}
 	return reply{status: status, body: b.description()}, err
 }

@@ -49,7 +49,7 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 		}
 		defer end()
 		if try.Earlier == nil {
-			if err := r.begin(ctx, try, req.Msg.Args); err != nil {
+			if err := r.begin(ctx, try, req.Msg.Args, req.Msg.SuspendedIn); err != nil {
 				return nil, err
 			}
 		}
@@ -66,13 +66,16 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 }
 
 // begin makes the wish, unless the head has it from before a loss of the index.
-func (r restart) begin(ctx context.Context, try *request.Attempt, args []string) error {
+func (r restart) begin(ctx context.Context, try *request.Attempt, args []string, suspendedIn uint64) error {
 	h, err := r.term.Heads.Get(ctx, r.id)
 	if err = cmp.Or(err, checkControls(r.term, "a restart")); err != nil {
 		return err
 	}
 	if _, granted := h.Wish(r.wish); granted {
 		return nil
+	}
+	if suspendedIn != 0 && (h.State != heads.Suspended || h.Generation != suspendedIn) {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s has run since generation %d", h.Spec.Name, suspendedIn)
 	}
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)

@@ -229,7 +229,13 @@ func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	}
 	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
 		cmp.Or(m.MemoryBytes, a.Memory) == a.Memory && (m.Cpus == nil || *m.Cpus == a.CPUs) && maps.Equal(withLabels(a.Labels, m.Labels, m.RemoveLabels), a.Labels) &&
-		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && (a.LifetimeStopped() || !a.Expires.Before(expires)))
+		(!u.setsLifetime(a, expires) || m.Lifetime.AsDuration() == a.Lifetime && (a.LifetimeStopped() || !a.Expires.Before(expires)))
+}
+
+// setsLifetime reports whether a is to get the new one, which ends then.
+func (u *update) setsLifetime(a spec.Actor, ends time.Time) bool {
+	seen := u.req.SeenExpires
+	return u.req.Lifetime != nil && (seen == nil || !a.Expires.After(ends) || a.Expires.Equal(seen.AsTime()))
 }
 
 func (u *update) apply(h heads.Head) (spec.Actor, error) {
@@ -238,7 +244,7 @@ func (u *update) apply(h heads.Head) (spec.Actor, error) {
 	if m.Cpus != nil {
 		a.CPUs = *m.Cpus
 	}
-	if m.Lifetime != nil {
+	if u.setsLifetime(a, u.expires) {
 		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
 		if h.State == heads.Suspended && (h.Rest == spec.Kept || h.Spec.LifetimeStopped()) {
 			a = a.AtRest(spec.Kept)
