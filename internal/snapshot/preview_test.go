@@ -32,6 +32,11 @@ func TestAPreviewHasWhatTheCommitWillHave(t *testing.T) {
 		lent := span(random.Uint64N(size-8), 8)
 		cut.Changes = append(cut.Changes, page.Change{Space: "borrower", Discarded: lent, Borrowed: []page.Loan{{From: "x", Pages: lent}}})
 		preview := a.Preview(cut.Changes)
+		for _, c := range cut.Changes[:len(cut.Changes)-1] {
+			if got, want := a.SizeAfter(c), preview.Space(c.Space).Present().Len(); got != want {
+				t.Fatalf("%s will have %d bytes, and not %d", c.Space, want, got)
+			}
+		}
 		u, err := a.Upload(bg, cut)
 		must(t, err)
 		h, err := a.Commit(bg, u, CommitOptions{})

@@ -2,16 +2,23 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/google/go-containerregistry/pkg/name"
+	oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/image/imagetest"
 )
 
 // smallDisk gives a cluster's first worker a disk of 256 MiB.
@@ -129,4 +136,40 @@ func TestAResumeWaitsForRoomOnTheWorkersDisk(t *testing.T) {
 	c.Run("rm", "second")
 	<-resumed
 	c.Await("first", func(a localtest.Actor) bool { return a.State == "running" })
+}
+
+func TestARestoreNeedsRoomForJustTheBlocksThatItsActorWrote(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	disk := filepath.Join(c.Dir, "nodes", "worker-1")
+	resize := func(size int64) {
+		must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size="+strconv.FormatInt(size, 10)))
+	}
+	resize(2 << 30)
+	c.Up("--workers", "1", "--lease", "5s")
+	archive := filepath.Join(t.TempDir(), "image.tar")
+	layer := append(imagetest.Programs(t, "fallocate"), imagetest.File("read", strings.Repeat("a", 20<<20)), imagetest.File("replaced", strings.Repeat("b", 20<<20)))
+	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), testImage(t, oci.Config{}, layer)))
+	c.Run("run", "--name", "a", "--image", archive, "--disk", "256MiB", "--", "sleep", "600")
+	c.Run("exec", "a", "--", "sh", "-c", "cat /read 1<>/replaced && fallocate -l 60M /aside")
+	c.Run("suspend", "a")
+	c.Eventually(func() error {
+		if left, _ := os.ReadDir(filepath.Join(disk, "actors")); len(left) > 0 {
+			return errors.New("its volume is still there")
+		}
+		return nil
+	})
+	c.Run("down")
+	resize(room.Of(disk).Size - room.Of(disk).Free + 12<<20)
+	c.Up()
+	resume := c.Command(t.Context(), "resume", "a")
+	must(t, resume.Start())
+	defer func() { _, _ = resume.Process.Kill(), resume.Wait() }()
+	now := c.Await("a", func(a localtest.Actor) bool {
+		return a.State == "running" || strings.Contains(a.LastError, "too little free disk")
+	})
+	if !regexp.MustCompile(`it needs 2\d MiB`).MatchString(now.LastError) {
+		t.Errorf("it has written 20 MiB, 12 are free, and it is %+v", now)
+	}
 }

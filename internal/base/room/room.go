@@ -42,6 +42,8 @@ func (d Disk) leave(n, floor int64) error {
 type Volume struct {
 	// Held is on the disk, and Owed will be once its dirty and unfetched blocks have arrived.
 	Held, Owed int64
+	// Aside has been set aside with fallocate and not written. It may never be, so it counts only against the volume's own share.
+	Aside int64
 }
 
 // weigh returns what the largest volume must leave to the others, and its size.
@@ -68,7 +70,8 @@ func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
 	more = slices.Grow(more, len(volumes))
 	for _, v := range volumes {
 		part := float64(v.Held+v.Owed) / float64(largest)
-		more = append(more, max(0, free-int64(float64(kept)*(1+3*part)/4)))
+		share := max(0, free-int64(float64(kept)*(1+3*part)/4))
+		more = append(more, max(share-v.Aside, min(share, d.Floor()))) // It may have set more aside on a larger disk.
 	}
 	return more, max(0, free-kept)
 }
@@ -99,12 +102,17 @@ const (
 	NoImageCopies
 	// NoSecondCopies has it give up a cut before it keeps both the cut's blocks and newer ones.
 	NoSecondCopies
+	// NoOverdraft has it stop once it has grown by as much as the disk has left. No share allows that, but a share cannot
+	// bind writes to blocks that the file system has given out before: those set aside, and those of an image.
+	NoOverdraft
 )
 
 // Pressure returns that on the volumes.
 func (d Disk) Pressure(volumes []Volume) Pressure {
 	kept, _ := d.weigh(volumes)
 	switch free := d.unpromised(volumes); {
+	case d.Free < kept/2:
+		return NoOverdraft
 	case free < kept*2/3:
 		return NoSecondCopies
 	case free < kept+2*d.Floor():

@@ -19,7 +19,7 @@ func TestTheLargestGoesWithoutFirst(t *testing.T) {
 				n := min(more[i], 1+r.Int64N(size/8))
 				volumes[i].Owed, grew = volumes[i].Owed+n, grew || n > 0
 				arrived := r.Int64N(volumes[i].Owed + 1)
-				volumes[i], d.Free = Volume{volumes[i].Held + arrived, volumes[i].Owed - arrived}, d.Free-arrived
+				volumes[i], d.Free = Volume{Held: volumes[i].Held + arrived, Owed: volumes[i].Owed - arrived}, d.Free-arrived
 			}
 		}
 		more, spare := d.Share(volumes)
@@ -54,5 +54,15 @@ func TestALargeSpillLeavesRoomForASmallOneAndForVolumes(t *testing.T) {
 	}
 	if small := fill(512 << 20); small < 512<<20 {
 		t.Errorf("another spill may have only %d MiB", small>>20)
+	}
+}
+
+func TestWhatAVolumeSetsAsideCountsAgainstItAlone(t *testing.T) {
+	d := Disk{Size: 1600, Free: 1600}
+	if more, spare := d.Share([]Volume{{}, {Aside: 1000}, {Aside: 9000}}); more[0] != 1500 || more[1] != 500 || more[2] != d.Floor() || spare != 1200 {
+		t.Errorf("they may take %v, and %d is spare", more, spare)
+	}
+	if d.Free = 199; d.Pressure([]Volume{{Held: 1401}}) != NoOverdraft {
+		t.Error("a volume may go on far beyond its share")
 	}
 }

@@ -243,6 +243,13 @@ func (d *disk) free(slots []page.Range) error {
 	return nil
 }
 
+// unstored returns how many bytes of r the storage lacks.
+func (d *disk) unstored(r page.Range) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return r.Len() - d.local.within(r).Len()
+}
+
 // missing returns the blocks inside r that are still to be fetched.
 func (d *disk) missing(r page.Range) page.Ranges {
 	d.mu.Lock()

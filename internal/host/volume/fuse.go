@@ -22,7 +22,7 @@ type diskFS struct {
 	history *history
 	changes *counter
 	// beforeWrite may wait.
-	beforeWrite func(page.Range)
+	beforeWrite func(page.Range) error
 }
 
 func (fs *diskFS) mount(path string) (*fuse.Server, error) {
@@ -85,7 +85,9 @@ func (fs *diskFS) Write(_ <-chan struct{}, in *fuse.WriteIn, p []byte) (uint32, 
 	fs.check(in.Offset, uint64(len(p)))
 	fs.history.note(span(p, in.Offset))
 	must(onceThereIsRoom(func() error {
-		fs.beforeWrite(span(p, in.Offset))
+		if err := fs.beforeWrite(span(p, in.Offset)); err != nil {
+			return err
+		}
 		return fs.disk.write(p, in.Offset)
 	}))
 	fs.changes.add(uint64(len(p)))

@@ -67,13 +67,23 @@ const (
 )
 
 // makeRoom returns once r may be written. If that takes second copies for which there is no room, the open cut must end first.
-// The few copies of a small cut are always allowed.
-func (c *control) makeRoom(r page.Range) {
+// The few copies of a small cut are always allowed. It fails with ENOSPC if the volume must not grow by r.
+func (c *control) makeRoom(r page.Range) error {
 	for began := time.Now(); c.changes.under(room.NoSecondCopies); time.Sleep(roomPoll) {
 		if c.yieldCut(r, time.Since(began)) {
-			return
+			break
 		}
 	}
+	if !c.changes.under(room.NoOverdraft) {
+		c.overdraft.Store(0)
+		return nil
+	}
+	n := int64(c.disk.unstored(r))
+	if n > 0 && c.overdraft.Add(n) > room.Of(c.dir).Free {
+		c.overdraft.Add(-n)
+		return fmt.Errorf("the worker's disk is nearly full, and this volume kept growing: %w", unix.ENOSPC)
+	}
+	return nil
 }
 
 // yieldCut gives up the open cut if a write to r has waited long enough for it, and reports whether the write may go on.

@@ -77,3 +77,22 @@ func TestAVolumeOutlastsAMomentOfAFullHostDisk(t *testing.T) {
 	check(t, os.Remove(other))
 	check(t, <-flushed, v.Err())
 }
+
+func TestAVolumeThatFillsWhatItSetAsideLeavesRoomOnTheHostsDisk(t *testing.T) {
+	t.Parallel()
+	const size = 40 << 20
+	dir := t.TempDir()
+	check(t, devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=32m") }))
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	v := openVolume(t, Config{ID: rand.Text(), Dir: dir, Size: smallSize})
+	f, err := os.Create(filepath.Join(v.Path(), "a"))
+	check(t, err, unix.Fallocate(int(f.Fd()), 0, 0, size))
+	defer f.Close()
+	v.SetPressure(room.NoOverdraft)
+	if _, err = f.Write(make([]byte, size)); errors.Join(err, f.Sync()) == nil {
+		t.Fatal("it has stored more than the disk holds")
+	}
+	if free := room.Of(dir).Free; free < 8<<20 {
+		t.Errorf("it has left %d bytes", free)
+	}
+}

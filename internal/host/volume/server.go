@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -64,7 +65,7 @@ func serve() {
 	}
 	early, recent := parseHistory(c.History)
 	fs := &diskFS{disk: newDisk(uint64(c.Size), cache, c.Present), history: newHistory(recent)}
-	ctl := &control{diskFS: fs}
+	ctl := &control{diskFS: fs, dir: c.Dir}
 	fs.beforeWrite = ctl.makeRoom
 	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
 	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
@@ -129,6 +130,9 @@ type control struct {
 	*diskFS
 	load      func()
 	counterFD int
+	dir       string
+	// overdraft is by how much writes have grown the volume under [room.NoOverdraft].
+	overdraft atomic.Int64
 
 	mu       sync.Mutex // guards what follows
 	current  *wire

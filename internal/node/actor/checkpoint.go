@@ -201,5 +201,5 @@ func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, ch
 }
 
 func (in *saver) content(c *cut, changes []page.Change, req request) snapshot.Cut {
-	return snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), Footprint: in.footprint(), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside}
+	return snapshot.Cut{State: c.State, Needs: c.Needs.JSON(), Footprint: in.footprint(changes), At: c.At, Name: req.name, Changes: changes, Patchable: patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside}
 }

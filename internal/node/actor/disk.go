@@ -100,7 +100,10 @@ func (h *Host) limitVolumes() (spare int64) {
 		usages[i], _ = in.volume.Usage() // It fails only as the instance ends.
 		volumes[i] = room.Volume{Held: usages[i].Held, Owed: max(0, usages[i].Used-in.record.ImageSize-usages[i].Held)}
 		if !in.volume.Fetching() { // No more can be dirty. The rest was only asked for, with fallocate.
-			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory)
+			volumes[i].Aside = max(0, volumes[i].Owed-in.record.Spec.Memory)
+			volumes[i].Owed -= volumes[i].Aside
+		} else { // Its own blocks may have taken the place of its image's.
+			volumes[i].Owed = max(volumes[i].Owed, min(in.record.Files, usages[i].Used)-usages[i].Held)
 		}
 		if in.throwaway { // It reads few of its blocks.
 			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory, max(0, usages[i].Used-in.firstUsed))
@@ -140,21 +143,6 @@ func (h *Host) limitVolumes() (spare int64) {
 		h.emptySpools()
 	}
 	return spare
-}
-
-// ownFiles returns about how many bytes a restore of the flushed volume would put on its worker's disk.
-func (in *saver) ownFiles() int64 {
-	u, _ := in.volume.Usage() // It fails only as the instance ends.
-	var restored int64
-	if writer := in.writer.Load(); writer != nil && in.volume.Fetching() {
-		restored = writer.Head().Footprint.Files
-	}
-	return filesOf(u, in.record.ImageSize, restored)
-}
-
-// filesOf is ownFiles for a volume on an image of that size. Restored is what it was restored with, while that is being fetched.
-func filesOf(u volume.Usage, image, restored int64) int64 {
-	return max(0, min(max(u.Held, restored), u.Used-image))
 }
 
 func (in *parts) diskRoom() int64 {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/host/devnum"
-	"github.com/stet-run/stet/internal/host/volume"
 )
 
 func TestTheCopyOfAnUnusedImageGivesWayToARestore(t *testing.T) {
@@ -28,18 +27,5 @@ func TestTheCopyOfAnUnusedImageGivesWayToARestore(t *testing.T) {
 	h.limitVolumes()
 	if mib := h.DiskForRestores() >> 20; mib != 11 {
 		t.Errorf("a restore may have %d MiB", mib)
-	}
-}
-
-func TestARestoreNeedsRoomOnlyForAnActorsOwnData(t *testing.T) {
-	for name, need := range map[string]int64{
-		"room that is set aside":     filesOf(volume.Usage{Used: 1000, Held: 200}, 0, 0),
-		"the same, while it fetches": filesOf(volume.Usage{Used: 1000, Held: 10}, 0, 200),
-		"second copies":              filesOf(volume.Usage{Used: 200, Held: 400}, 0, 0),
-		"copies of its image":        filesOf(volume.Usage{Used: 700, Held: 600}, 500, 0),
-	} {
-		if need != 200 {
-			t.Errorf("beside %s, 200 bytes of data need %d", name, need)
-		}
 	}
 }

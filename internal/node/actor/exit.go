@@ -70,7 +70,7 @@ func (in *Instance) commitExit(ctx context.Context, code int, store func(context
 	defer in.commands.Settle(false)
 	changes = append(changes, in.commands.Changes()...)
 	defer func() { in.resave(err, changes, nil) }()
-	size := in.footprint()
+	size := in.footprint(changes)
 	size.Memory = 0 // Only its files are left.
 	upload, err := store(ctx, snapshot.Cut{At: at, Changes: changes, Footprint: size})
 	if err = errors.Join(err, in.volume.Err()); err != nil {

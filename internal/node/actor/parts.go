@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -38,6 +40,8 @@ type record struct {
 	// Manifest is that of RestoredFrom, and ImageManifest that of the image. The release before kept neither.
 	Manifest      format.Ref `json:"manifest,omitzero"`
 	ImageManifest format.Ref `json:"image_manifest,omitzero"`
+	// Files is the [format.Footprint.Files] of RestoredFrom.
+	Files int64 `json:"files,omitempty"`
 	// ImageSize is how much of its volume the image takes.
 	ImageSize int64 `json:"image_size,omitempty"`
 	// Image is zero for an actor on the host's files.
@@ -185,9 +189,10 @@ func (in *parts) readStatus() Status {
 	return s
 }
 
-// footprint returns what a worker needs room for, to restore the actor as it is now.
-func (in *saver) footprint() format.Footprint {
-	files := in.ownFiles()
+// footprint returns what a worker needs room for, to restore a cut with those changes that has just been taken.
+func (in *saver) footprint(changes []page.Change) format.Footprint {
+	blocks := changes[slices.IndexFunc(changes, func(c page.Change) bool { return c.Space == volume.Space })]
+	files := int64(in.writer.Load().SizeAfter(blocks))
 	r, _ := in.sandbox.Cgroup().Resident() // It fails only as the instance ends.
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -76,6 +76,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
+	in.record.Files = saved.Manifest.Footprint.Files
 	in.warmCopy.topUp(ctx, saved)
 	if err := helpers.await(); err != nil {
 		return err

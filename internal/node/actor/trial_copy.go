@@ -46,7 +46,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) 
 	defer time.AfterFunc(trialTurn, release).Stop()
 	defer blob.Advanced(ctx)
 
-	footprint, r := in.footprint(), in.record
+	footprint, r := in.footprint(changes), in.record
 	if _, spare := h.Disk(); spare <= 0 || uint64(2*footprint.Memory) > availableMemory() {
 		return fmt.Errorf("%w: the host has no room for a copy", errMistrial)
 	}
