@@ -76,9 +76,10 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, 0, maxFlows, o.carryTCP).HandlePacket)
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(s, o.carryUDP).HandlePacket)
 	const nic = 1
-	sack := tcpip.TCPSACKEnabled(true)
+	// The forwarder gets no first packet from a port whose last connection is in TIME_WAIT. No packet lingers on a tun device.
+	sack, timeWait := tcpip.TCPSACKEnabled(true), tcpip.TCPTimeWaitTimeoutOption(500*time.Millisecond)
 	for _, err := range []tcpip.Error{
-		s.SetTransportProtocolOption(tcp.ProtocolNumber, &sack),
+		s.SetTransportProtocolOption(tcp.ProtocolNumber, &sack), s.SetTransportProtocolOption(tcp.ProtocolNumber, &timeWait),
 		s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true),
 	} {
 		if err != nil {

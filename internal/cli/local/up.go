@@ -251,7 +251,7 @@ func unready(ctx context.Context, api *client.Client, nodes []node, known []*v1.
 			continue
 		} else if i < 0 {
 			list = append(list, n.name)
-		} else if k := known[i]; !slices.Contains([]string{"ready", "draining", "drained"}, k.State) {
+		} else if k := known[i]; !slices.Contains([]string{"ready", "draining", "drained", "leaving", "left"}, k.State) {
 			list = append(list, fmt.Sprintf("%s (%s)", n.name, strings.TrimSuffix(k.State+": "+k.Detail, ": ")))
 		} else if k.State == "ready" { // A worker may have been drained because it is sick.
 			listed = append(listed, n)
