@@ -18,4 +18,6 @@ the gateway dropped a client's urgent byte, and a discard that begins at one fai
 
 **Attempt to break it,** by an independent tester. Streams with up to 39 urgent bytes went both ways through a gateway and an egress node, to prompt and late readers, and through moves, restarts and durable replies. All that an actor sent came whole.
 Towards an actor, the hub of a local cluster dropped each urgent byte, in 48 of 48 streams. Its sockets now have the option too, and all of a further run came whole. `TestTheHubReadsAnUrgentByteWithTheOthers` failed without that.
-Only reasoned about: a signal that is pending just as the gateway or the hub begins a read at an urgent byte could hold that stream until its next packet. 5,000 runs of each test did not show it.
+
+**A signal at an urgent byte.** One that was pending just as the gateway or the hub began such a read held that stream until its next packet: the read fails with `EAGAIN`, and Go then waits for an edge.
+5,000 runs of each test had not shown it. `TestASignalHoldsUpNoUrgentByte` does, by sending signals all the while. `tunnel.Socket` now polls before it waits, which costs one call for each wait.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Socket is a TCP connection that never ends in good order after a failure: its peer
@@ -30,7 +32,7 @@ func NewSocket(conn *net.TCPConn) *Socket {
 
 // Read implements net.Conn.
 func (s *Socket) Read(p []byte) (int, error) {
-	n, err := s.tcp.Read(p)
+	n, err := s.read(p)
 	if errors.Is(err, io.EOF) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -39,6 +41,33 @@ func (s *Socket) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+// read is that of net.TCPConn, except at an urgent byte. A read that begins there gives way to any signal with EAGAIN, and no event follows.
+func (s *Socket) read(p []byte) (n int, err error) {
+	raw, err := s.tcp.SyscallConn()
+	if err != nil || len(p) == 0 {
+		return 0, err
+	}
+	interrupted := raw.Read(func(fd uintptr) bool {
+		for {
+			if n, err = syscall.Read(int(fd), p); !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
+				return true
+			}
+			if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); ready == 0 && err == nil {
+				return false
+			}
+		}
+	})
+	switch {
+	case interrupted != nil:
+		return 0, interrupted
+	case err != nil:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", err)}
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
 }
 
 // Write implements net.Conn.
