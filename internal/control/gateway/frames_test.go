@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -18,14 +15,12 @@ import (
 // The client sends nothing until it has the reply's end, and does so twice on one connection.
 func TestAReplyOfHTTP2EndsWhileItsUploadGoesOn(t *testing.T) {
 	const size, replySize = 4 * tunnel.Window, 16000
-	certified := httptest.NewTLSServer(nil)
-	certified.Close()
-	for scheme, public := range map[string]*tls.Config{"http": nil, "https": {Certificates: certified.TLS.Certificates}} {
+	for _, scheme := range []string{"http", "https"} {
 		for _, trailer := range []http.Header{nil, {"Sum": {"7"}}} {
 			t.Run(fmt.Sprint(scheme, " ", len(trailer)), func(t *testing.T) {
 				t.Parallel()
 				got := make(chan string, 4)
-				server := front(t, listen(t, func(conn net.Conn) {
+				g, address, trust := serveBy(t, scheme, listen(t, func(conn net.Conn) {
 					frames, read := http2.NewFramer(conn, conn), readOn(got)
 					_ = frames.WriteSettings()
 					_, _ = io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
@@ -39,20 +34,17 @@ func TestAReplyOfHTTP2EndsWhileItsUploadGoesOn(t *testing.T) {
 						}
 					}
 				}))
-				g, l := server.Config.Handler.(*gateway), server.Listener.(clientListener).Listener
 				g.route(published.Actor).place.roster.onlyHTTP2.Store(published.Number, true)
-				g.ctx, g.reset = context.WithCancelCause(g.ctx)
-				go func() { _ = g.serveUsers(t.Context(), l, public.Clone(), 1) }()
-				transport := &http.Transport{Protocols: cleartextHTTP2(false), TLSClientConfig: certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()}
+				transport := &http.Transport{Protocols: cleartextHTTP2(false), TLSClientConfig: trust}
 				transport.Protocols.SetHTTP2(true)
-				conn, err := transport.NewClientConn(t.Context(), scheme, l.Addr().String())
+				conn, err := transport.NewClientConn(t.Context(), scheme, address)
 				if err != nil {
 					t.Fatal(err)
 				}
 				defer conn.Close()
 				for range 2 {
 					body, w := io.Pipe()
-					req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, published.URL(scheme+"://"+l.Addr().String()), body)
+					req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, published.URL(scheme+"://"+address), body)
 					res, err := conn.RoundTrip(req)
 					if err != nil {
 						t.Fatal(err)
