@@ -195,3 +195,43 @@ while True: s.send(s.recv(1))`)
 	}
 	awaitEcho(t, far)
 }
+
+func TestManyStalledDurableConnectionsOutliveAFailover(t *testing.T) {
+	t.Parallel()
+	const count = 110
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--durable-connections", "--", "python3", "-uc", `import select, socket, sys, time, concurrent.futures
+all = concurrent.futures.ThreadPoolExecutor(16).map(socket.create_connection, [("far.example", 8000)] * int(sys.argv[1]))
+all, sent = list(all), 0
+while ready := select.select([], all, [], 3)[1]:
+    for s in ready: sent += s.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+print("buffer", all[-1].getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) <= 128 << 10)
+print("sent", sent, "bytes")
+for s in all: s.recv(1); s.close()
+time.sleep(9999)`, fmt.Sprint(count))
+	var all []net.Conn
+	for range count {
+		far, err := l.Accept()
+		must(t, err)
+		defer far.Close()
+		all = append(all, far)
+	}
+	awaitOutput(c, "bytes")
+	c.Checkpoint("a")
+	killHost(c)
+	for _, far := range all {
+		must(t, far.SetDeadline(time.Now().Add(localtest.Patience)))
+		fmt.Fprint(far, "!")
+	}
+	var sum int64
+	for _, far := range all {
+		n, err := io.Copy(io.Discard, far)
+		must(t, err)
+		sum += n
+	}
+	if !strings.Contains(c.Run("logs", "a"), "buffer True") {
+		t.Error("the last connection is not held back")
+	}
+	awaitOutput(c, fmt.Sprint("sent ", sum, " bytes"))
+}

@@ -251,7 +251,7 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 		awaitCarrier(outside, near),
 		outside.RouteAdd(&netlink.Route{LinkIndex: near.Index, Scope: netlink.SCOPE_LINK, Dst: IPNet(netip.PrefixFrom(slotAddr(slot), 32))}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: far.Attrs().Index, Gw: gateway.AsSlice()}),
-		Enter(netns, n.boundBuffers),
+		Enter(netns, func() error { return n.BoundBuffers(false) }),
 		// Last, so that a link that carries its actor's name is whole.
 		outside.LinkSetAlias(near, id),
 	)
@@ -261,12 +261,15 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 	return &Link{Name: near.Name, Index: near.Index, node: n, slot: slot}, nil
 }
 
-// boundBuffers limits how much of the host's socket memory a stalled connection holds in the calling thread's
+// BoundBuffers limits how much of the host's socket memory a stalled connection holds in the calling thread's
 // namespace. Linux allows 32 MiB for reading. With an egress node, it is that one which needs wide windows.
-func (n *Node) boundBuffers() error {
+func (n *Node) BoundBuffers(narrowSending bool) error {
 	read, write := 6<<20, 4<<20
 	if n.config.Intercept {
 		read, write = 1<<20, 1<<20
+	}
+	if narrowSending {
+		write = 128 << 10
 	}
 	return errors.Join(
 		os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Append(nil, "4096 131072 ", read), 0),

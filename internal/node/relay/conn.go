@@ -114,6 +114,8 @@ type conn struct {
 
 	// durable says that a reset could repeat an effect, so that it has at least longPatience for a silent peer.
 	durable bool
+	// narrow says that it has come beyond maxRoomy.
+	narrow bool
 	// mayReturn, if not nil, is asked at the end of each longPatience whether the peer gets as long again.
 	mayReturn func(context.Context) bool
 	// passedOver, unless nil, is when its gateway first opened another stream during the present wait.

@@ -19,7 +19,7 @@ const (
 	// maxNoted bounds the connections in one cut, and so its pause, unless they are durable.
 	maxNoted = maxOutbound
 	// maxOutput bounds the bytes that one cut saves of durable connections. Further ones outlive a failover only if theirs have left.
-	maxOutput = 128 << 20
+	maxOutput = 400 << 20
 	// A program that has closed a socket cannot be told of a reset. So of maxClosed other connections whose
 	// sending it has ended a cut saves the output too, up to maxLastBytes in all.
 	maxClosed, maxLastBytes = 64, 16 << 20

@@ -59,8 +59,9 @@ type durable struct {
 	retained bool
 	// limit is how long it waits for a checkpoint.
 	limit time.Duration
-	// widen gives the socket a wideBuffer, if it can have one.
-	widen func()
+	// widen gives the socket a wideBuffer, if it can have one. Buffer is its size until then.
+	widen  func()
+	buffer uint64
 	// committed returns how far committed cuts have found the actor to have written, given that all moments before saved are.
 	committed func(saved uint64) uint64
 	// saved is the latest sighting that a checkpoint holds, and unsaved has the later ones.
@@ -153,7 +154,7 @@ func (d *durable) look(ctx context.Context, offset uint64) error {
 	if last := len(d.unsaved) - 1; last >= 0 && d.unsaved[last].moment == s.moment {
 		d.unsaved = d.unsaved[:last]
 	}
-	if d.unsaved = append(d.unsaved, s); available-d.saved.available > receiveBuffer/4 {
+	if d.unsaved = append(d.unsaved, s); available-d.saved.available > d.buffer/4 {
 		d.widen()
 	}
 	return nil

@@ -72,7 +72,7 @@ func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}, pasts: map[instance]past{}}
 	n.places.Total = fair.OpenFiles() / 4            // Each takes two, so half are left for all else.
 	n.backlogs = tunnel.Backlogs(fair.Memory() / 32) // It is half of what new actors leave free.
-	n.copies.Total = max(fair.Memory()/64, 4*maxOutput) / usualOutput
+	n.copies.Total = max(fair.Memory()/64, 512<<20) / usualOutput
 	var found []held
 	if config.Dir != "" {
 		if n.holder, found, err = openHolder(config.Dir); err != nil {

@@ -32,6 +32,7 @@ var ErrLater = errors.New("the connection is on its way")
 // An Actor is the instance that a Set belongs to.
 type Actor interface {
 	Tenant() string
+	NetNS() (*os.File, error)
 	// Heard reports whether the instance may act and be heard at this instant.
 	Heard() bool
 	// AwaitPause, Moment and SaveMoment are those of package actor.
@@ -76,6 +77,8 @@ type Set struct {
 	mu      sync.Mutex
 	conns   map[string]*conn
 	widened map[*conn]bool
+	// narrow counts the connections that are.
+	narrow int
 	// traffic is that of the connections which have ended.
 	traffic offsets
 	// ended has the streams that egress nodes keep until the next commit.
@@ -146,11 +149,12 @@ func (s *Set) addLocked(c *conn) {
 	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.hold == HoldAll || s.hold == HoldReplies && c.Role == inbound {
 		c.held = &durable{
-			gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c), limit: maxHold,
+			gated: g, actor: s.actor, retained: c.Role == inbound && !s.once(c), limit: maxHold, buffer: receiveBuffer,
 			widen: func() { s.widen(c) }, committed: func(saved uint64) uint64 { return s.committedOutput(c, saved) },
 		}
 		if c.end = c.held; s.hold == HoldAll {
 			c.held.limit = timers.Never
+			s.holdBackLocked(c)
 		}
 	}
 	mode := tunnel.Plain
@@ -253,6 +257,7 @@ func (s *Set) remove(c *conn, orderly bool) {
 	s.mu.Lock()
 	if s.conns[c.Stream] == c {
 		delete(s.conns, c.Stream)
+		s.letGoLocked(c)
 		s.traffic.count(c, orderly)
 	}
 	delete(s.widened, c)
