@@ -51,3 +51,17 @@ A host can be back before that, so it keeps the readings of lost instances for a
 It held. An idle and a busy actor ran for about 195 s through five faults of their host, each with its return: a kill, a pause, an isolation, a wipe, and a kill with an immediate start. No counter fell. The busy one was billed for 194 s, and the idle one for 181. The store refused a worker's write of another's meters.
 
 The replaced tests are as strict, with one difference. No test now bounds how many notes a lease waits for, only in how many writes they come; `BenchmarkIndexingAZonesNotes` gives the time.
+
+## Cursors after a recovery
+
+A model that read the manual found it: after a backup was put back, new records took the cursors of lost ones, and a reader skipped as many unawares.
+
+The tip now names the store's last recovery. When that changes, later cursors get an offset from the clock, in microseconds. Numbers and segments stay as they were, so nothing walks over the gap. A cursor whose record is gone goes on with the first new one.
+A fixed step would not do: the same backup can be put back twice. It costs one read for each swap of a tip. A store that goes back without a recovery still uses cursors again.
+`TestAReaderSkipsNoRecordAfterABackupIsPutBack` has three recoveries.
+
+## Under a leader of version 4
+
+That is open, and has no fix in this release. Such a leader notes nothing, and what it leaves cannot be made into records: its ledger has no kinds or callers, and a tombstone has no name or tenant.
+Keeping it from leading would stop failovers whenever the one upgraded controller is down, and the upgraded one could depose it only after it had begun to serve. Beginning the feed only with the last controller's upgrade would lose more records.
+Actors that outlive that leader lose no use, as their totals are in their heads. Both options were only reasoned about.

@@ -53,6 +53,9 @@ const SandboxSecrets Version = 6
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 
+// FeedLeaps is the first version in which a feed's cursors leap at a recovery of the store.
+const FeedLeaps Version = 6
+
 // StoredHolds is the first version whose leaders keep cordons and a halt in the store.
 const StoredHolds Version = 6
 

@@ -20,6 +20,7 @@ type leader struct {
 	index    *[]*Note
 	released []*Note
 	deposed  bool
+	recovery string
 	review   func([]Event, bool)
 }
 
@@ -35,6 +36,7 @@ func (l *leader) Sync(context.Context) error {
 func (l *leader) Release(notes []*Note)                                { l.released = append(l.released, notes...) }
 func (l *leader) Review(last []Event, use bool)                        { l.review(last, use) }
 func (*leader) Measure(context.Context, string, bool) (Reading, error) { return Reading{}, nil }
+func (l *leader) Recovery(context.Context) (string, error)             { return l.recovery, nil }
 func (*leader) Yield(context.Context)                                  {}
 
 // A shakyStore loses writes and their answers, and lets some land late.

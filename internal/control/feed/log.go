@@ -43,6 +43,9 @@ type tip struct {
 	Recent  []Record `json:"recent"`
 	// Taken has the keys of the notes of the last swap, which the index may still hold.
 	Taken []string `json:"taken,omitempty"`
+	// Recovery is the store's last, as of the last swap. Leaps are in order.
+	Recovery string `json:"recovery,omitempty"`
+	Leaps    []leap `json:"leaps,omitempty"`
 
 	etag string
 	// salvaged says that it stands in for a stored one that is lost.
@@ -148,23 +151,28 @@ func (l log) trim(ctx context.Context, t *tip, now time.Time) error {
 	return nil
 }
 
-// End returns the number of a tenant's last record.
+// End returns the cursor of a tenant's last record.
 func End(ctx context.Context, store blob.Store, tenant string) (uint64, error) {
 	t, err := log{store, tenant}.tip(ctx)
-	return t.end(), err
+	return t.cursor(t.end()), err
 }
 
-// Read returns some of a tenant's records after a number, or after 0 the oldest that are kept. It returns none only at the end.
-func Read(ctx context.Context, store blob.Store, tenant string, after uint64) ([]Record, error) {
+// Read returns some of a tenant's records after a cursor, or after 0 the oldest that are kept. It returns none only at the end.
+// Each has its cursor in the place of its Number.
+func Read(ctx context.Context, store blob.Store, tenant string, cursor uint64) ([]Record, error) {
 	l := log{store, tenant}
 	t, err := l.tip(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if after = cmp.Or(after, t.Dropped); after < t.Dropped || after > t.end() {
-		return nil, fmt.Errorf("%w: use %d to %d, or 0 for the oldest record that is kept", ErrCursor, t.Dropped, t.end())
+	after := cmp.Or(t.number(cursor), t.Dropped)
+	if after < t.Dropped || after > t.end() {
+		return nil, fmt.Errorf("%w: use %d to %d, or 0 for the oldest record that is kept", ErrCursor, t.cursor(t.Dropped), t.cursor(t.end()))
 	}
 	records, err := l.page(ctx, t, after)
+	for i := range records {
+		records[i].Number = t.cursor(records[i].Number)
+	}
 	if !packstore.Lost(err) {
 		return records, err
 	}
@@ -172,5 +180,5 @@ func Read(ctx context.Context, store blob.Store, tenant string, after uint64) ([
 		after += segment - after%segment
 		_, err = l.page(ctx, t, after)
 	}
-	return nil, fmt.Errorf("%w: the store has lost the records up to %d, so go on after that", ErrCursor, after)
+	return nil, fmt.Errorf("%w: the store has lost the records up to %d, so go on after that", ErrCursor, t.cursor(after))
 }

@@ -26,6 +26,8 @@ type Source interface {
 	Measure(ctx context.Context, actor string, live bool) (Reading, error)
 	// Review is given the last events of actors. It notes those that are gone and, if use is set, the use of the others.
 	Review(last []Event, use bool)
+	// Recovery names the store's last recovery. It is empty if there has been none, or if a leader might drop the feed's leaps.
+	Recovery(ctx context.Context) (string, error)
 	// Yield waits while the store has more urgent work, but not for ever.
 	Yield(ctx context.Context)
 }
@@ -93,6 +95,12 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 	readings, err := w.measure(ctx, drafts, left)
 	if err != nil {
 		return 0, err
+	}
+	if recovery, err := w.source.Recovery(ctx); err != nil {
+		return 0, err
+	} else if recovery != "" && recovery != t.Recovery {
+		t.Recovery = recovery
+		t.leap(now)
 	}
 	// This comes after the tip was read, so a leader that has been replaced either fails here or loses the swap.
 	// It also makes sure that the index has let go of the last swap's notes, which the tip is about to forget.

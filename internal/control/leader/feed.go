@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/index"
@@ -215,6 +216,15 @@ func (n *noter) compareAll() {
 
 // Sync implements [feed.Source].
 func (n *noter) Sync(ctx context.Context) error { return n.t.Sync(ctx) }
+
+// Recovery implements [feed.Source].
+func (n *noter) Recovery(ctx context.Context) (string, error) {
+	var v version.Version
+	if n.t.Read(func(s State) { v = s.Version() }); v < version.FeedLeaps {
+		return "", nil
+	}
+	return n.t.config.Repo.Recovery.Last(ctx)
+}
 
 // Review implements [feed.Source].
 func (n *noter) Review(last []feed.Event, use bool) {
