@@ -91,6 +91,34 @@ func TestARepeatedUpdateUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestARepeatedUpdateThatHadLandedSucceedsAfterALaterOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	first, key, died := lifetime("a", time.Hour), "heads/"+c.inspect("a").Id, make(chan struct{})
+	first.RequestId = "first"
+	var begun, landed atomic.Bool
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op != (blobtest.Op{Verb: "put", Key: key}) || begun.Swap(true) {
+			return apply()
+		}
+		landed.Store(apply() == nil)
+		<-died
+		return errCut
+	})
+	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+	unanswered := background(func() error { return errOf(api.Update(c.ctx, connect.NewRequest(first))) })
+	c.eventually("the swap has landed", landed.Load)
+	c.kill("c1")
+	close(died)
+	equal(t, unanswered() != nil, true)
+	c.start("c1")
+	c.awaitReady()
+	must(c.Update(c.ctx, lifetime("a", 0)))(t)
+	must(c.repeatingAPI().Update(c.ctx, connect.NewRequest(first)))(t)
+	equal(t, c.inspect("a").Expires, nil)
+}
+
 func TestAnUpdateOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)

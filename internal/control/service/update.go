@@ -140,7 +140,7 @@ func (u *update) run(ctx context.Context) error {
 	}
 	u.expires = t.Expiry(u.req.Lifetime.AsDuration())
 	if m := u.Earlier; m != nil {
-		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
+		stored := m.Stored || slices.Contains(h.Updates, m.Update) || u.heldBy(h.Spec, m.Expires)
 		if stored || m.Update == "" || m.Update != v.Update {
 			t.Update(func(tx leader.Tx) {
 				if tx.Respec(u.id, h.Spec); stored && !m.Stored {
@@ -196,7 +196,7 @@ func (u *update) store(seen heads.Head) error {
 	if err := confirm(); err != nil {
 		return err
 	}
-	h, err := u.repo.Heads.Respec(swap, u.id, func(h heads.Head) (spec.Actor, error) {
+	h, err := u.repo.Heads.RespecAs(swap, u.id, mark.Update, func(h heads.Head) (spec.Actor, error) {
 		// A leader that has been replaced must not build on what its successor has stored.
 		if err := confirm(); err != nil {
 			return h.Spec, err

@@ -78,6 +78,8 @@ type Head struct {
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
 	// Wishes are the last few rollbacks and restarts, oldest first.
 	Wishes []Wish `json:"wishes,omitempty"`
+	// Updates names the last few changes of Spec that users have made, oldest first. An older release drops them.
+	Updates []string `json:"updates,omitempty"`
 	// Trial is set from a restart until its program is known to have started.
 	Trial *Trial `json:"trial,omitempty"`
 	// Losses are the last few times that it went back, oldest first.

@@ -181,9 +181,17 @@ func (t *Table) Ended(ctx context.Context, id string, epoch uint64) bool {
 
 // Respec replaces an actor's spec with what change makes of its head, which may be called several times. Its owner carries on.
 func (t *Table) Respec(ctx context.Context, id string, change func(Head) (spec.Actor, error)) (Head, error) {
+	return t.RespecAs(ctx, id, "", change)
+}
+
+// RespecAs is Respec, and adds update to the head's Updates unless it is empty.
+func (t *Table) RespecAs(ctx context.Context, id, update string, change func(Head) (spec.Actor, error)) (Head, error) {
 	return t.Update(ctx, id, func(h *Head, _ bool) (err error) {
 		if h.State == Removed {
 			return ErrNotFound
+		}
+		if update != "" && !slices.Contains(h.Updates, update) {
+			h.Updates = append(slices.Clone(h.Updates[max(0, len(h.Updates)+1-maxWishes):]), update)
 		}
 		name := h.Spec.Name
 		if h.Spec, err = change(*h); h.Spec.Name != name {
