@@ -15,3 +15,9 @@
 **Read** by the tester who found it, who did not run it. In the recorded run the lease was closed 0.6 s after the burial, and the next process had its lease after 3.4 s, so 6 s cover that.
 The wait always ends: both new branches set a timer, and the head that could start the 6 s again is dropped with each command and each stall.
 The 6 s count from the burial, not from the worker's silence. So a restart that begins some seconds into a slow removal, or one that first waits for arriving actors and refuses commands meanwhile, may still lose its lease. That was not tried.
+
+## A restart that begins later
+
+The simulator showed it: a worker that fell silent 4 s into a removal had its lease closed as it came back, without being asked again.
+A removal now also spares a worker that says it is restarting, or has been silent for under 6 s, and asks its next process first. That ends 66 s after the burial, which is also the most that it can cost.
+`TestARestartThatBeginsDuringARemovalKeepsItsLease` fails without it. It was not tried on a real cluster.

@@ -169,6 +169,10 @@ func TestWorkingActorsGetTheLastRoom(t *testing.T) {
 		s := zoned(seed, 30, 40)
 		dead, ids := s.zone("z1")
 		leaveRoom(s, 10)
+		epochs := map[string]uint64{}
+		for id, h := range s.heads {
+			epochs[id] = h.Epoch
+		}
 		if missing := s.leader.sched.Shortage(s.now).Zones["z1"] >> 30; missing < int64(len(ids))-215 || missing > int64(len(ids))-200 {
 			t.Errorf("seed %d: %d GiB are said to be missing for %d actors", seed, missing, len(ids))
 		}
@@ -201,6 +205,15 @@ func TestWorkingActorsGetTheLastRoom(t *testing.T) {
 		}
 		s.Run(2 * time.Minute) // The full workers are relieved.
 		checkSettled(t, s, seed)
+		moves := -len(ids)
+		for id, h := range s.heads {
+			if moves += int(h.Epoch - epochs[id]); h.Epoch-epochs[id] > 2 {
+				t.Errorf("seed %d: %s has been moved more than once", seed, id)
+			}
+		}
+		if survivors := 20; moves > 4*survivors { // Four actors are the 7% of its memory that a full worker frees.
+			t.Errorf("seed %d: %d actors were moved", seed, moves)
+		}
 	}
 }
 
@@ -265,6 +278,29 @@ func TestOnlyAMassFailoverIsAStorm(t *testing.T) {
 	if length := stormsFor(30 * time.Second); length == 0 || length > 10*time.Second {
 		t.Errorf("a lost zone makes one of %v", length)
 	}
+}
+
+// Sleepers can wake at any steady rate, and a storm would hold up the others' checkpoints for as long.
+func TestResumptionsAreNoStorm(t *testing.T) {
+	s := zoned(1, 45, 50)
+	_, ids := s.zone("z1")
+	s.Do(func(sc *placement.Scheduler) {
+		for _, id := range ids {
+			sc.Suspend(id)
+		}
+	})
+	s.Run(30 * time.Second)
+	s.Do(func(sc *placement.Scheduler) {
+		for _, id := range ids {
+			sc.Resume(id)
+		}
+	})
+	for range 1000 {
+		if s.Run(10 * time.Millisecond); s.leader.sched.Storm() {
+			t.Fatalf("%d resumptions make a storm", len(ids))
+		}
+	}
+	checkSettled(t, s, 1)
 }
 
 func TestActorsThatCannotBeRestoredProlongNoStorm(t *testing.T) {

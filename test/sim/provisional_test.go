@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,7 +105,7 @@ func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
 	for name, fault := range adoptionFaults {
 		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw} {
 			t.Run(name+" in "+string(kind), func(t *testing.T) {
-				for seed := range *seeds / 10 {
+				for seed := range *seeds / 5 {
 					s, owner, follower := streaming(seed)
 					[]func(){owner.Kill, func() { owner.Pause(longFault) }, func() { owner.ControllersCutUntil, owner.StoreCutUntil = s.now+longFault, s.now+longFault }}[seed%3]()
 					s.OneKernel, s.FetchTime = seed%2 == 1, time.Duration(seed%5)*700*time.Millisecond
@@ -137,6 +138,22 @@ func TestALostAnswerDoesNotCostAnAdoption(t *testing.T) {
 	}
 }
 
+// checkNoneWaits fails unless each actor that should run does, now or at the end of the move that it is in.
+func checkNoneWaits(t *testing.T, s *Sim, seed uint64) {
+	t.Helper()
+	var waiting []string
+	for id, h := range s.heads {
+		if s.index.actors[id].Phase == placement.Running || h.Phase == placement.Running {
+			waiting = append(waiting, id)
+		}
+	}
+	for end := s.now + 5*time.Second; len(waiting) > 0; s.Run(10 * time.Millisecond) {
+		if waiting = slices.DeleteFunc(waiting, func(id string) bool { return len(s.Running(id)) > 0 }); s.now > end {
+			t.Fatalf("seed %d: %v do not run", seed, waiting)
+		}
+	}
+}
+
 func TestAdoptionsAmongRandomFaults(t *testing.T) {
 	adoptions := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
@@ -152,6 +169,7 @@ func TestAdoptionsAmongRandomFaults(t *testing.T) {
 				streamAll(s)
 			}
 		})
+		checkNoneWaits(t, s, seed)
 		s.Run(10 * time.Minute) // The leader spreads the hot actors out again.
 		checkSettled(t, s, seed)
 		adoptions += s.Adoptions

@@ -183,6 +183,8 @@ type actor struct {
 	// displaced says that it waits for a failover or a restore, and not for room, and has not for too long. It began to at displacedAt, unless that is 0.
 	displaced   bool
 	displacedAt time.Duration
+	// resumed says that it has not run since it rested.
+	resumed bool
 	// pace is from its head, while it does not run.
 	pace pace
 	// homeless says that it has looked for a worker in vain, and offeredAt, unless it is 0, since when it has left room to others.
@@ -320,7 +322,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		delete(s.bound, a)
 		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
 		a.failures, a.failedStarts, a.failedOn, a.badCommand, a.startedAt = 0, 0, nil, false, s.now
-		a.pace, a.homeless, a.offeredAt = working, false, 0
+		a.pace, a.homeless, a.offeredAt, a.resumed = working, false, 0, false
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

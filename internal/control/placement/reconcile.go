@@ -13,6 +13,8 @@ const (
 	patience = 10 * time.Second
 	// restartTime is how long a worker that takes no commands may just be restarting.
 	restartTime = lease.TTL + time.Second
+	// longestRestart adds the minute for which it may first wait for the actors that are on their way to it.
+	longestRestart = time.Minute + restartTime
 	// drainWidth is how many actors leave one node at once.
 	drainWidth = 8
 	// A drain sends a worker one actor at a time for each coresPerArrival. Restores that share
@@ -302,6 +304,11 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	}
 }
 
+// mayBeRestarting reports whether a worker has said so of late, or has only just fallen silent.
+func (s *Scheduler) mayBeRestarting(t *tenure) bool {
+	return t.node.graceEnds != 0 && s.now < t.node.graceEnds+reachable || !s.answers(t) && s.now < t.heard+restartTime
+}
+
 // remove buries the head, ends the instance, frees the name, and last frees the storage.
 func (s *Scheduler) remove(a *actor) {
 	delete(s.bound, a)
@@ -320,6 +327,9 @@ func (s *Scheduler) remove(a *actor) {
 	}
 	t := cmp.Or(a.at, a.holder)
 	restarting := s.now < a.buriedAt+restartTime
+	if t != nil && s.mayBeRestarting(t) && s.now < a.buriedAt+longestRestart {
+		restarting, a.failures = true, min(a.failures, 1) // Its next process is asked too.
+	}
 	switch {
 	case !a.buried:
 		s.send(a, Command{Kind: Bury})

@@ -166,7 +166,11 @@ func (s *Scheduler) SuspendAs(id string, why spec.Rest) *Request {
 }
 
 // Resume lets a suspended actor run.
-func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
+func (s *Scheduler) Resume(id string) {
+	a := s.actors[id]
+	a.resumed = a.resumed || a.Phase == Suspended
+	s.begin(id, nil, Running)
+}
 
 func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
 	a := s.actors[id]

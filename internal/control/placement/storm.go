@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A storm makes every other actor's checkpoints older, so actors that cannot be restored must not keep one up. See journal/lost-zone.md.
+// A storm makes every other actor's checkpoints older, so neither actors that cannot be restored nor a stream of resumptions may keep one up. See journal/lost-zone.md.
 
 const (
 	// leastStorm is the fewest actors whose restores are a burden to any store.
@@ -19,7 +19,7 @@ func (s *Scheduler) countDisplaced(a *actor) {
 	if a.displaced {
 		s.displaced--
 	}
-	if t := cmp.Or(a.at, a.holder); s.actors[a.ID] != a || !a.Started || s.wantsRest(a) || a.at != nil && !a.at.silent {
+	if t := cmp.Or(a.at, a.holder); s.actors[a.ID] != a || !a.Started || a.resumed || s.wantsRest(a) || a.at != nil && !a.at.silent {
 		a.displaced, a.displacedAt = false, 0
 	} else {
 		a.displacedAt = cmp.Or(a.displacedAt, s.now)
