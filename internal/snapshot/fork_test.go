@@ -34,7 +34,7 @@ func discardActor(t *testing.T, repo *Repo, id string) {
 }
 
 func storesNothing(t *testing.T, repo *Repo) {
-	for id, err := range repo.GC.Holders(bg) {
+	for id, err := range repo.GC.Holders(bg, "") {
 		t.Fatalf("%s still has objects: %v", id, err)
 	}
 }

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 // However late the store hears of the index's writes, each actor that has a head is listed after a restore.
@@ -100,4 +102,30 @@ func TestNoCallSucceedsThatABackupOfEtcdCouldUndo(t *testing.T) {
 		refused(t, result(), connect.CodeDeadlineExceeded, "the store does not answer")
 	}
 	must(c.Resume(c.ctx, "runs"))(t) // That changes no wish.
+}
+
+// The listing fails at the first of all IDs.
+func TestAListingThatKeepsFailingHidesNoLaterStray(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	id := "0"
+	for id[0] == '0' {
+		c.run("a", "")
+		id = c.inspect("a").Id
+		check(t, c.Remove(c.ctx, "a"))
+	}
+	c.kill("c1")
+	late := format.DataPrefix(id) + "1-late"
+	must(c.store.Put(c.ctx, late, []byte("pack"), blob.Condition{}))(t)
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "list" && strings.HasPrefix(format.DataRoot+"0", op.Key) {
+			return errCut
+		}
+		return apply()
+	})
+	c.start("c1")
+	c.eventually("it is deleted", func() bool {
+		_, _, err := c.store.Get(c.ctx, late)
+		return errors.Is(err, blob.ErrNotFound)
+	})
 }

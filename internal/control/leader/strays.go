@@ -3,8 +3,11 @@ package leader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,13 +41,22 @@ func (r reconciler) collectStrays() {
 }
 
 // searchAll begins at once, as nothing is known of the removals before this term.
+// It can take longer than a term, so it takes the IDs by their first digit in a random order, and a failure repeats only one such part.
 func (r reconciler) searchAll() {
+	var digits []int
 	for wait := gc.StrayTime; timers.Sleep(r.t.ctx, wait) == nil; {
-		wait = straysAnyway
-		if err := r.search(r.t.config.Repo.GC.Holders(r.t.ctx), nil); err != nil {
-			slog.Warn("cannot look for what removed actors have left", "error", err)
-			wait = time.Minute
+		if len(digits) == 0 {
+			digits = rand.Perm(16)
 		}
+		wait = straysAnyway
+		digits = slices.DeleteFunc(digits, func(digit int) bool {
+			err := r.search(r.t.config.Repo.GC.Holders(r.t.ctx, fmt.Sprintf("%x", digit)), nil)
+			if err != nil && wait == straysAnyway {
+				slog.Warn("cannot look for what removed actors have left", "error", err)
+				wait = time.Minute
+			}
+			return err == nil
+		})
 	}
 }
 

@@ -67,11 +67,11 @@ func (c *Collector) Kept(ctx context.Context, h heads.Head) (bytes int64, _ erro
 // searchRate is how many objects a second [Collector.Holders] lists. That is one page, and so one read of each group.
 const searchRate = 1000
 
-// Holders yields the ID of every actor that has objects, removed or not, and stops after an error. It lists all of those objects, slowly.
-func (c *Collector) Holders(ctx context.Context) iter.Seq2[string, error] {
+// Holders yields the ID, if it has the prefix, of every actor that has objects, removed or not, and stops after an error. It lists all of those objects, slowly.
+func (c *Collector) Holders(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		last, pace := "", rate.NewLimiter(searchRate, 10*searchRate)
-		for o, err := range c.store.List(ctx, format.DataRoot) {
+		for o, err := range c.store.List(ctx, format.DataRoot+prefix) {
 			err = cmp.Or(err, pace.Wait(ctx))
 			id, _, _ := strings.Cut(strings.TrimPrefix(o.Key, format.DataRoot), "/")
 			if (id != last || err != nil) && !yield(id, err) || err != nil {
