@@ -18,7 +18,7 @@ const (
 	deedCPU = time.Second
 	// An instance that begins within wakeSlack of its WakeAt has been woken for that.
 	wakeSlack = 30 * time.Second
-	// Of the punctual timers, the earliest maxPunctual are kept. Those that end within sameEnd count as one.
+	// A head carries up to maxPunctual punctual timers. So many stand for all that end by the last. Those that end within sameEnd count as one.
 	maxPunctual, sameEnd = 64, 100 * time.Millisecond
 )
 
@@ -34,6 +34,8 @@ type serverTimers struct {
 	dues []time.Time
 	// missed has, for each due that the last look did not find, since when none has.
 	missed map[time.Time]time.Time
+	// horizon is the last due of a head that may have left some out. Those that show by gathered are punctual again.
+	horizon, gathered time.Time
 }
 
 // begin carries the quiet time and the punctual timers over a sleep, which has ended early by so much.
@@ -49,7 +51,9 @@ func (t *serverTimers) begin(now time.Time, early time.Duration, a spec.Actor) {
 	for _, left := range a.Punctual {
 		t.dues = append(t.dues, now.Add(early+left))
 	}
-	slices.SortFunc(t.dues, time.Time.Compare)
+	if slices.SortFunc(t.dues, time.Time.Compare); len(a.Punctual) >= maxPunctual {
+		t.horizon, t.gathered = t.dues[len(t.dues)-1], now.Add(2*wakeAhead)
+	}
 }
 
 // followLocked brings the dues up to date with the timers that show. A due that no longer shows stays if it is the first or near,
@@ -71,13 +75,13 @@ func (t *serverTimers) followLocked(now time.Time, showing []time.Duration, punc
 	}
 	t.missed = missed
 	for _, left := range showing {
-		if punctual(left) || left > near && slices.ContainsFunc(t.dues, func(due time.Time) bool { return same(due, left) }) {
+		leftOut := now.Before(t.gathered) && now.Add(left).Before(t.horizon)
+		if punctual(left) || leftOut || left > near && slices.ContainsFunc(t.dues, func(due time.Time) bool { return same(due, left) }) {
 			dues = append(dues, now.Add(left))
 		}
 	}
 	slices.SortFunc(dues, time.Time.Compare)
-	dues = slices.CompactFunc(dues, func(a, b time.Time) bool { return a.Sub(b).Abs() < sameEnd })
-	t.dues = dues[:min(len(dues), maxPunctual)]
+	t.dues = slices.CompactFunc(dues, func(a, b time.Time) bool { return a.Sub(b).Abs() < sameEnd })
 }
 
 // next returns how soon the actor must run, or false if it has no such timer. After is its idle time.
@@ -108,6 +112,9 @@ func (t *serverTimers) at(wake time.Time) (quiet time.Duration, punctual []time.
 	defer t.mu.Unlock()
 	for _, due := range t.dues {
 		punctual = append(punctual, due.Sub(wake))
+	}
+	if n := len(punctual); n > maxPunctual {
+		punctual = slices.Delete(punctual, maxPunctual-1, n-1)
 	}
 	return wake.Sub(t.deed), punctual
 }

@@ -50,6 +50,21 @@ func TestTheTimerOfEachServerEndsOnTime(t *testing.T) {
 	}
 }
 
+func TestMoreTimersThanAHeadCarriesEndOnTime(t *testing.T) {
+	var loops []func(time.Duration) time.Duration
+	end := time.Minute
+	for range 3 * maxPunctual {
+		end += 47 * time.Second
+		own := end
+		loops = append(loops, func(now time.Duration) time.Duration { return own - now })
+	}
+	for ; end > time.Minute; end -= 21 * 47 * time.Second {
+		if at, _ := napUntil(end, 2*time.Second, loops...); at != end {
+			t.Errorf("a timer of %v ended after %v", end, at)
+		}
+	}
+}
+
 func TestAnEarlyWakeKeepsATimerPunctual(t *testing.T) {
 	const early = 20 * time.Second
 	var timers serverTimers
