@@ -281,16 +281,16 @@ func TestActorsLeaveAWorkerThatIsTooHotOrDoesNotSaveThem(t *testing.T) {
 		c.add("worker-1", 3*hotKiB, "--interval", "1s")
 	}
 	c.Eventually(func() error {
-		if a := c.Inspect(unsaved); a.CheckpointAgeMS < 40_000 && a.Epoch == 1 {
-			return fmt.Errorf("its age is %d ms", a.CheckpointAgeMS)
+		if age := c.Inspect(unsaved).CheckpointAgeMS; age < 40_000 {
+			return fmt.Errorf("its age is %d ms", age)
 		}
 		return nil
 	})
-	c.await(func(name string, last cry) bool { return name != unsaved || last.epoch > 1 })
+	c.await(func(name string, last cry) bool { return name != unsaved || last.epoch == 2 })
 	c.Eventually(func() error {
 		last, _ := c.heard()
-		if maps.DeleteFunc(last, func(name string, last cry) bool { return name == unsaved || last.epoch > 1 }); len(last) > 4 {
-			return fmt.Errorf("all %d hot actors have stayed", len(last))
+		if maps.DeleteFunc(last, func(name string, last cry) bool { return name == unsaved || last.epoch > 1 }); len(last) != 4 {
+			return fmt.Errorf("%d of five hot actors have stayed", len(last))
 		}
 		return nil
 	})
