@@ -267,6 +267,12 @@ func TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker(t *testing.T) {
 // The head says that the worker may run the actor, and it is cut off before it does. Nobody can tell that from a death just after the thaw.
 func TestAWorkerThatDiesJustBeforeAThawCountsAsALossOfNoGeneration(t *testing.T) {
 	t.Parallel()
+	saved, loss := loseWorkerBeforeThaw(t)
+	equal(t, loss.GetGeneration(), saved)
+}
+
+// loseWorkerBeforeThaw returns the generation in which an actor was suspended, and its last loss after that fault in its resumption.
+func loseWorkerBeforeThaw(t *testing.T) (uint64, *v1.Loss) {
 	c := newCluster(t, 1, 1)
 	urls := c.counting("w1", 1)
 	saved := must(c.Suspend(c.ctx, "w1-0"))(t)
@@ -287,5 +293,5 @@ func TestAWorkerThatDiesJustBeforeAThawCountsAsALossOfNoGeneration(t *testing.T)
 	c.addWorker(2)
 	c.eventually("it is back", func() bool { return strings.HasPrefix(c.where("w1-0"), "running on w2") })
 	c.expect(urls, "w2")
-	equal(t, c.inspect("w1-0").LastLoss.GetGeneration(), saved.Generation)
+	return saved.Generation, c.inspect("w1-0").LastLoss
 }
