@@ -6,6 +6,7 @@
 
 **Fix.** Every controller watches the count that ends each batch of the index's writes, and notes on its own monotonic clock by when each revision had been written (`index/calendar.go`).
 A new leader so knows by when each record said that its actor rests, and that all its losses were over by then. No clocks are compared.
+The checker then showed the same for a running actor whose worker was paused, and so could tell no uptime. The record now also dates its last rollback or restart (`TestANewLeaderNamesTheLossThatFellWithinTheCall`).
 
 **Not chosen.** The sum of the terms' lengths, kept in the index: it lacks the election, which is just when such a call begins. The count that followers hear in their announcements: it comes only once a second.
 

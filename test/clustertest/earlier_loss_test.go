@@ -68,11 +68,30 @@ func TestANewLeaderDatesTheLossOfASuspendedActor(t *testing.T) {
 	c.outwaitLifetimes(time.Second)
 	afterLoss := time.Now()
 	c.outwaitLifetimes(time.Second)
+	fork := c.forkUnderNextLeader()
+	check(t, fork("b", afterLoss))
+	refused(t, fork("c", beforeLoss), connect.CodeAborted, "rolled back")
+}
+
+// The worker that could tell how long ago the rollback was has died during the call.
+func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	c.run("a", "")
+	worker := must(c.Rollback(c.ctx, "a", must(c.Checkpoint(c.ctx, "a", ""))(t)))(t).Node
+	c.outwaitLifetimes(time.Second)
+	began := time.Now()
+	c.kill(worker)
+	refused(t, c.forkUnderNextLeader()("b", began), connect.CodeAborted, "lost its instance on "+worker)
+}
+
+// forkUnderNextLeader kills the leader. It returns what repeats, at another controller, a fork of "a" that began at some time.
+func (c *cluster) forkUnderNextLeader() func(name string, began time.Time) error {
 	_, leader := c.states()
 	c.kill(leader)
 	follower := c.controllers[int(leader[1]-'0')%3]
 	c.eventually("another leads", func() bool { _, next := c.states(); return next != "" && next != leader })
-	fork := func(name string, began time.Time) error {
+	return func(name string, began time.Time) error {
 		api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+follower)
 		var err error
 		c.eventually("it is answered", func() bool {
@@ -84,6 +103,4 @@ func TestANewLeaderDatesTheLossOfASuspendedActor(t *testing.T) {
 		})
 		return err
 	}
-	check(t, fork("b", afterLoss))
-	refused(t, fork("c", beforeLoss), connect.CodeAborted, "rolled back")
 }

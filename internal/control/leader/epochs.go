@@ -17,6 +17,9 @@ type actorEpochs struct {
 	sightings []sighting
 	// unsettled says that the actor neither runs nor rests.
 	unsettled bool
+	// wish, unless it is 0, names a rollback or restart that an earlier leader had done with by wishedBy.
+	wish     uint64
+	wishedBy time.Time
 }
 
 // A sighting says that at some time the actor had got over the losses of all epochs before this one.
@@ -37,8 +40,12 @@ func (log epochLog) note(v placement.View) {
 	}
 }
 
-// inherit takes a record that an earlier leader had written by some time. An actor that rests has no uptime to date its losses.
+// inherit takes a record that an earlier leader had written by some time. An actor that rests, or whose worker is away, has no uptime to date its losses.
 func (log epochLog) inherit(r placement.Record, by time.Time) {
+	if r.RollbackID != 0 && r.Rollback == 0 && !r.Undoing {
+		a := log.of(r.ID)
+		a.wish, a.wishedBy = r.RollbackID, by
+	}
 	if (r.Phase == placement.Suspended || r.Phase == placement.Exited) && r.Reached.Epoch != 0 {
 		log.of(r.ID).sightings = []sighting{{r.Reached.Epoch + 1, by}}
 	}
@@ -74,7 +81,7 @@ func (log epochLog) at(id string, when time.Time) uint64 {
 // changedSince returns the actors that have not stayed in one epoch since that time.
 func (log epochLog) changedSince(when time.Time) (ids []string) {
 	for id, a := range log {
-		if a.unsettled || a.sightings[len(a.sightings)-1].at.After(when) {
+		if n := len(a.sightings); a.unsettled || n > 0 && a.sightings[n-1].at.After(when) {
 			ids = append(ids, id)
 		}
 	}

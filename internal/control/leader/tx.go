@@ -88,6 +88,12 @@ func (s State) Damaged() map[string]string { return s.t.sched.Damaged() }
 // EpochAt returns the first epoch of an actor whose loss can have been under way at that time or later. It is 0 if nothing is known.
 func (s State) EpochAt(id string, when time.Time) uint64 { return s.t.epochs.at(id, when) }
 
+// GrantedBy reports whether an earlier leader is known to have made the rollback or restart with that wish by some time.
+func (s State) GrantedBy(id string, wish uint64, when time.Time) bool {
+	a := s.t.epochs[id]
+	return a != nil && a.wish == wish && !a.wishedBy.After(when)
+}
+
 // ChangedSince returns the actors that have not stayed in one epoch since a time within the term.
 func (s State) ChangedSince(when time.Time) []string { return s.t.epochs.changedSince(when) }
 

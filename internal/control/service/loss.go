@@ -86,13 +86,15 @@ func (svc lossFinder) firstLoss(ctx context.Context, h heads.Head, counts func(h
 	began := request.StartOf(ctx)
 	var v placement.View
 	var early, late uint64
+	var wishesPrecede bool
 	svc.term.Read(func(s leader.State) {
 		v, _ = s.Actor(h.ID)
 		early, late = s.EpochAt(h.ID, began.Earliest.Add(slack)), s.EpochAt(h.ID, began.Latest.Add(slack))
+		wishesPrecede = len(h.Wishes) > 0 && s.GrantedBy(h.ID, h.Wishes[len(h.Wishes)-1].ID, began.Earliest)
 	})
 	var doubtful *heads.Loss
 	for i, l := range h.Losses {
-		if l.Epoch < early || !counts(l) {
+		if l.Epoch < early || l.Requested() && wishesPrecede || !counts(l) {
 			continue
 		}
 		if h.Abandoned && i == len(h.Losses)-1 && v.Address == "" && v.Phase == placement.Running { // It is not over yet.
