@@ -11,7 +11,7 @@ import (
 func (a *app) revoke() *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke ROLE NAME", Args: arguments(2, 2),
-		Short:   "End the bundles that have been issued to a user, or to a node that is not listed",
+		Short:   "End the bundles that have been issued to a user or a node, even one that is up",
 		Example: "  stet revoke admin ci",
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
 			if err := c.Revoke(ctx, args[0], args[1]); err != nil {

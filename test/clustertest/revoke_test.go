@@ -113,3 +113,19 @@ func TestARestartedControllerStoresTheRevocationsThatARecoveryLoses(t *testing.T
 		c.eventually("the store has "+key+" again", func() bool { data, _, _ := c.store.Get(c.ctx, key); return string(data) == want })
 	}
 }
+
+func TestAWorkerThatIsUpCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	check(t, c.Revoke(c.ctx, "worker", "w1"))
+	c.nodes["w1"].isolated.Store(true) // Stet's own store refuses its key, and this one checks none.
+	c.eventually("its actor runs elsewhere", func() bool { a := c.inspect("a"); return a.Node == "w2" && a.State == "running" })
+	c.eventually("it can be removed", func() bool { return c.RemoveNode(c.ctx, "w1") == nil })
+}
+
+func TestTheLastControllerCannotBeRevoked(t *testing.T) {
+	t.Parallel()
+	alone := newCluster(t, 1, 1)
+	refused(t, alone.Revoke(alone.ctx, "controller", "c1"), connect.CodeFailedPrecondition, "no quorum")
+}

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -229,4 +231,38 @@ func TestARevokedStoreNodesKeyOpensNoSnapshot(t *testing.T) {
 	c.Run("fault", "restart", "worker-2")
 	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
 	c.Run("fsck")
+}
+
+func TestNodesThatAreUpCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-2", "--", "sleep", "infinity")
+	c.Checkpoint("a")
+	var nodes []struct{ Name, State, Detail string }
+	c.JSON(&nodes, "node", "ls")
+	victims := []string{"worker-2", "gateway-1", "store-3"}
+	for _, n := range nodes {
+		if n.Detail == "leader" {
+			victims = append(victims, n.Name)
+		}
+	}
+	for _, name := range victims {
+		role, _, _ := strings.Cut(name, "-")
+		c.Eventually(func() error { _, err := c.Try("revoke", role, name); return err }) // It is refused while another node is slow to answer.
+		c.Eventually(func() error {
+			out, err := c.Try("node", "ls", "-o", "json")
+			if err = cmp.Or(err, json.Unmarshal([]byte(out), &nodes)); err != nil {
+				return err
+			}
+			for _, n := range nodes {
+				if n.Name == name && n.State != "down" {
+					return fmt.Errorf("%s is %s", name, n.State)
+				}
+			}
+			return nil
+		})
+	}
+	expectRefusal(t, c, "for a quorum", "revoke", "store", "store-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.Node == "worker-1" && a.State == "running" })
+	c.Checkpoint("a")
 }

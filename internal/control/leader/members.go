@@ -109,6 +109,9 @@ func (ms *Members) unheardVotersLocked() []string {
 	return slices.DeleteFunc(ms.t.config.Index.Voters(), func(name string) bool { return name == ms.t.config.Name || ms.known[name] != nil })
 }
 
+// Vote reports whether the controllers are the voters of an embedded etcd.
+func (ms *Members) Vote() bool { return len(ms.t.config.Index.Voters()) > 0 }
+
 // Remove forgets a gateway or a controller, which also loses its vote in the embedded etcd.
 func (ms *Members) Remove(ctx context.Context, name string, role pki.Role) error {
 	if role == pki.Controller {

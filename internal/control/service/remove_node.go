@@ -29,9 +29,13 @@ func (svc nodeService) RemoveNode(ctx context.Context, req *connect.Request[v1.R
 	})
 }
 
+// awaitMembers returns once a new leader no longer takes every controller and gateway for down.
+func (svc nodeService) awaitMembers(ctx context.Context) error {
+	return timers.Sleep(ctx, leader.Present-time.Since(svc.term.Began()))
+}
+
 func (svc nodeService) removeNode(ctx context.Context, try *request.Attempt, name string) error {
-	// Until then a new leader takes every controller and gateway for down.
-	if err := timers.Sleep(ctx, leader.Present-time.Since(svc.term.Began())); err != nil {
+	if err := svc.awaitMembers(ctx); err != nil {
 		return err
 	}
 	n, err := svc.node(ctx, name)
@@ -46,7 +50,7 @@ func (svc nodeService) removeNode(ctx context.Context, try *request.Attempt, nam
 	case role == pki.Store:
 		err = svc.removeStore(ctx, n.Name)
 	case n.State != "down":
-		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down", n.Name, n.State)
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down. If it cannot be stopped, use 'stet revoke %s %[1]s'", n.Name, n.State, role)
 	case role == pki.Worker:
 		svc.term.Update(func(tx leader.Tx) {
 			if !tx.Forget(n.Name) {

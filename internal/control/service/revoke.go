@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
+	"github.com/stet-run/stet/internal/store"
 )
 
 // Revoke implements the API.
@@ -26,15 +27,66 @@ func (svc nodeService) Revoke(ctx context.Context, req *connect.Request[v1.Revok
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return once(ctx, svc.term, req.Msg, func(*request.Attempt) (*v1.RevokeResponse, error) {
-		if role.IsNode() {
-			if n, err := svc.node(ctx, name); err == nil && n.Role == string(role) {
-				return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s is a node of the cluster: use stet node rm, which also revokes it", name)
-			} else if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-				return nil, err
-			}
+		var err error
+		switch role {
+		case pki.Controller:
+			err = svc.unseatController(ctx, name)
+		case pki.Store:
+			err = svc.checkStoreSpares(ctx, name)
+		}
+		if err != nil {
+			return nil, err
 		}
 		return &v1.RevokeResponse{}, svc.revoke(ctx, role, name)
 	})
+}
+
+// unseatController takes a listed controller's vote, unless the others would be left without a quorum.
+// That must come before its revocation: etcd checks only the peers that connect to it, so a revoked member could still lead.
+func (svc nodeService) unseatController(ctx context.Context, name string) error {
+	if n, err := svc.node(ctx, name); connect.CodeOf(err) == connect.CodeNotFound || err == nil && n.Role != string(pki.Controller) {
+		return nil
+	}
+	if err := svc.awaitMembers(ctx); err != nil {
+		return err
+	}
+	nodes, err := svc.indexedNodes(ctx)
+	if err != nil {
+		return err
+	}
+	var others, ready int
+	var up bool
+	for _, n := range nodes {
+		switch {
+		case n.Role != string(pki.Controller):
+		case n.Name == name:
+			up = n.State == "ready"
+		case n.State == "ready":
+			others, ready = others+1, ready+1
+		default:
+			others++
+		}
+	}
+	if 2*ready <= others {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "without %s the controllers would have no quorum: start or add another first", name)
+	} else if up && !svc.term.Members.Vote() {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s could still lead through your own etcd: take its access to that away first", name)
+	}
+	return svc.term.Members.Remove(ctx, name, pki.Controller)
+}
+
+// checkStoreSpares fails if the store might lose a quorum with a node that serves.
+func (svc nodeService) checkStoreSpares(ctx context.Context, name string) error {
+	nodes := svc.storeNodes(ctx)
+	if !slices.ContainsFunc(nodes, func(n node) bool { return n.Name == name && n.State != "down" && n.State != string(store.Left) }) {
+		return nil
+	}
+	for _, n := range nodes {
+		if n.Name != name && !n.sound && n.State != string(store.Left) {
+			return rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, so the store may need %s for a quorum: mend or remove that one first", n.Name, n.State, name)
+		}
+	}
+	return nil
 }
 
 // revoke ends all that has been issued to a holder. What is issued after it has returned is valid.

@@ -158,7 +158,7 @@ type StetServiceClient interface {
 	// RemoveNode forgets a node that is down, and revokes it. A store node may also be up; the call
 	// returns once others hold its replicas, and that work goes on if the caller leaves.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
-	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
+	// Revoke ends all credentials that have been issued so far to a user or a node. It refuses a node that a quorum needs.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
 	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
@@ -647,7 +647,7 @@ type StetServiceHandler interface {
 	// RemoveNode forgets a node that is down, and revokes it. A store node may also be up; the call
 	// returns once others hold its replicas, and that work goes on if the caller leaves.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
-	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
+	// Revoke ends all credentials that have been issued so far to a user or a node. It refuses a node that a quorum needs.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// DescribeKey says under which of the cluster's keys snapshots are encrypted.
 	DescribeKey(context.Context, *connect.Request[v1.DescribeKeyRequest]) (*connect.Response[v1.DescribeKeyResponse], error)
