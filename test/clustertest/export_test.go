@@ -8,7 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
@@ -57,5 +61,30 @@ func TestAnExportWaitsUntilANewLeaderKnowsTheKey(t *testing.T) {
 	if c.store.SetFault(nil); err != nil {
 		file = must(exported(c.ctx, user))(t)
 	}
+	must(user.Import(c.ctx, "b", file))(t)
+}
+
+func TestARevokedSignerStaysSoWhenTheStoreGoesBack(t *testing.T) {
+	t.Parallel()
+	other, c := newClusterWith(t, []keyring.Key{keyring.NewKey(0)}, 1, 1), newCluster(t, 1, 1)
+	file := must(exported(other.ctx, other.tenantWithASuspendedActor()))(t)
+	signer := must(other.DescribeKey(other.ctx, ""))(t).Signer
+	user, _, _ := c.tenant("acme")
+	check(t, c.TrustSigner(c.ctx, signer, false))
+	key := "access/signers/" + signer
+	backup, _, err := c.store.Get(c.ctx, key)
+	check(t, err)
+	check(t, c.TrustSigner(c.ctx, signer, true))
+
+	c.kill("c1")
+	check(t, c.store.Delete(c.ctx, pki.RevokedOthersKey))
+	c.start("c1")
+	c.awaitReady()
+	for _, trust := range [][]byte{backup, []byte("true")} {
+		must(c.store.Put(c.ctx, key, trust, blob.Condition{}))(t)
+		refused(t, errOf(user.Import(c.ctx, "b", file)), connect.CodePermissionDenied, "trusts")
+		equal(t, len(must(c.DescribeKey(c.ctx, ""))(t).Trusted), 0)
+	}
+	check(t, c.TrustSigner(c.ctx, signer, false))
 	must(user.Import(c.ctx, "b", file))(t)
 }

@@ -162,6 +162,13 @@ func (id *Identity) Revoked() RevocationList {
 	return maps.Clone(id.revoked.list)
 }
 
+// RevokedUntil returns one holder's entry in that, or 0.
+func (id *Identity) RevokedUntil(holder string) int64 {
+	id.revoked.mu.RLock()
+	defer id.revoked.mu.RUnlock()
+	return id.revoked.list[holder]
+}
+
 // RevokedUnder returns the part of that which belongs in the stored list with a key.
 func (id *Identity) RevokedUnder(key string) RevocationList {
 	list := id.Revoked()

@@ -5,12 +5,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
@@ -18,7 +21,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
-// signersPrefix begins a key for each signer whose exports tenants may import, besides the cluster's keys.
+// signersPrefix begins a key for each signer whose exports tenants may import, besides the cluster's keys. It holds the Unix time
+// of that trust, or "true" from version 5. The trust counts only if it is later than the signer's entry in the list of revocations,
+// which outlasts a recovery of the store.
 const signersPrefix = "access/signers/"
 
 var signerPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
@@ -43,7 +48,15 @@ func (svc keyService) DescribeKey(ctx context.Context, req *connect.Request[v1.D
 	res.Signer = svc.config.Keys.Signer()
 	trusted, err := svc.config.Repo.Packs.KeysUnder(ctx, signersPrefix)
 	for _, key := range trusted {
-		res.Trusted = append(res.Trusted, strings.TrimPrefix(key, signersPrefix))
+		signer := strings.TrimPrefix(key, signersPrefix)
+		if svc.revokedUntil(signer) > 0 {
+			if ok, err := svc.trusts(ctx, signer); err != nil {
+				return nil, err
+			} else if !ok {
+				continue
+			}
+		}
+		res.Trusted = append(res.Trusted, signer)
 	}
 	return connect.NewResponse(res), err
 }
@@ -57,14 +70,49 @@ func (svc keyService) TrustSigner(ctx context.Context, req *connect.Request[v1.T
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		if req.Msg.Revoke {
-			return &v1.TrustSignerResponse{}, svc.config.Store.Delete(ctx, signersPrefix+req.Msg.Signer)
+			return &v1.TrustSignerResponse{}, svc.distrust(ctx, req.Msg.Signer)
 		}
 		return &v1.TrustSignerResponse{}, svc.trust(ctx, req.Msg.Signer)
 	})
 }
 
 func (svc keyService) trust(ctx context.Context, signer string) error {
-	return svc.config.Repo.Packs.Overwrite(ctx, signersPrefix+signer, []byte("true"))
+	since := max(time.Now().Unix(), svc.revokedUntil(signer)+1)
+	return svc.config.Repo.Packs.Overwrite(ctx, signersPrefix+signer, strconv.AppendInt(nil, since, 10))
+}
+
+func (svc keyService) distrust(ctx context.Context, signer string) error {
+	since, err := svc.trustedSince(ctx, signer)
+	if err == nil {
+		err = svc.config.Revocations.Add(ctx, pki.RevokedOthersKey, pki.RevocationList{signerHolder(signer): max(since, time.Now().Unix())})
+	}
+	if err != nil {
+		return err
+	}
+	return svc.config.Store.Delete(ctx, signersPrefix+signer) // A leader of version 5 looks only for this.
+}
+
+// signerHolder names a signer in a [pki.RevocationList].
+func signerHolder(signer string) string { return "signer/" + signer }
+
+func (svc keyService) revokedUntil(signer string) int64 {
+	return svc.config.Identity.RevokedUntil(signerHolder(signer))
+}
+
+// trustedSince returns 0 if the store has no trust in the signer.
+func (svc keyService) trustedSince(ctx context.Context, signer string) (int64, error) {
+	data, _, err := svc.config.Store.Get(ctx, signersPrefix+signer)
+	if errors.Is(err, blob.ErrNotFound) {
+		return 0, nil
+	} else if err != nil || string(data) == "true" {
+		return 1, err
+	}
+	return strconv.ParseInt(string(data), 10, 64)
+}
+
+func (svc keyService) trusts(ctx context.Context, signer string) (bool, error) {
+	since, err := svc.trustedSince(ctx, signer)
+	return err == nil && since > svc.revokedUntil(signer), err
 }
 
 // signingKey returns a key whose signer [keyService.checkTrusted] accepts, also under any later leader.
@@ -88,8 +136,8 @@ func (svc keyService) checkTrusted(ctx context.Context, signer string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	_, _, err := svc.config.Store.Get(ctx, signersPrefix+signer)
-	if errors.Is(err, blob.ErrNotFound) {
+	trusted, err := svc.trusts(ctx, signer)
+	if err == nil && !trusted {
 		return rpc.Errorf(connect.CodePermissionDenied, "the file is not from a cluster that this one trusts (its signer begins with %.16s): an admin can allow that cluster with stet key trust", signer)
 	}
 	return err
