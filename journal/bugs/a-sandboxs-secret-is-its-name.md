@@ -11,8 +11,11 @@ A snapshot's label has only the public part, and a template's copy does not inhe
 
 **Not chosen.** A secret from the controllers' key: IDs would change with that key.
 
-**Cost.** Older gateways and controllers cannot read the new IDs, so those are made from version 6 on. Older sandboxes keep their IDs, since their owners know no other, and so stay exposed until they are forked or removed.
+**Cost.** Older gateways and controllers cannot read the new IDs, so those are made from version 6 on. Older sandboxes keep their IDs, since their owners know no other.
 
-**Left.** Commands get the whole ID in `E2B_SANDBOX_ID`, from which E2B's programs make their own URLs. A tester read it from `/proc` in a copy of a shared snapshot in which a command still ran.
+**Second find.** Commands got the whole ID in `E2B_SANDBOX_ID`, and a tester read it from `/proc` in a copy of a shared snapshot. That variable now has the public part, which the calls with a tenant's key accept too. So a program can still hand its ID to its owner, but cannot make its own URLs of it.
+An older sandbox's name stays its secret. Metrics show half of it, which leaves 65 bits, and tenants cannot copy a template that comes of one until that is removed.
+
+**Left.** A server that has answered a request may keep its `Host` in memory, like anything else that it was sent. Sharing gives away memory.
 
 **Test.** `TestProtocol/together/secret`.

@@ -251,6 +251,10 @@ func testNoNameOpensAPort(c *localtest.Cluster, u user) {
 			u.t.Errorf("%s opens the port", guess)
 		}
 	}
+	inside := u // A program may hand its E2B_SANDBOX_ID to its tenant.
+	inside.box.SandboxID = public
+	inside.want("POST /sandboxes/{id}/connect", "{}", 200, u.box.SandboxID)
+	inside.start(`echo "<$E2B_SANDBOX_ID>"`).want("<" + public + ">\n")
 	var snapshot struct{ SnapshotID string }
 	check(u.t, json.Unmarshal([]byte(u.want("POST /sandboxes/{id}/snapshots", "", 201, "")), &snapshot))
 	u.want("GET /snapshots?sandboxID={id}", "", 200, snapshot.SnapshotID)
@@ -262,6 +266,17 @@ func testNoNameOpensAPort(c *localtest.Cluster, u user) {
 	c.Run("fork", "secret/"+u.actor(), old)
 	c.JSON(&actor, "inspect", old)
 	u.want("GET http://8000-"+old+"-"+actor.ID+"."+u.box.Domain, "", 200, "")
+	if metrics := c.Run("node", "metrics", c.Inspect(old).Node); strings.Contains(metrics, old) || !strings.Contains(metrics, actor.ID) {
+		u.t.Error("metrics have the whole ID of an old sandbox, or none of it")
+	}
+	c.Run("fork", "--suspended", old, "of-old")
+	c.Run("update", "of-old", "--shared")
+	stranger := c.Tenant("stranger")
+	if _, err := stranger.Try("fork", "--suspended", "--template", "of-old", "copy"); err == nil || !strings.Contains(err.Error(), "must first remove") {
+		u.t.Errorf("a copy of an old sandbox's template gave %v", err)
+	}
+	c.Run("rm", old)
+	stranger.Run("fork", "--suspended", "--template", "of-old", "copy")
 }
 
 func testGatewayLendsNoRights(_ *localtest.Cluster, u user) {

@@ -85,8 +85,10 @@ func (s *Server) withKey(serve func(tenant, *http.Request) (reply, error)) http.
 }
 
 // accessToken returns what opens one sandbox's commands and files, for as long as the tenant's token is valid.
-func (t tenant) accessToken(id string) string {
-	return t.token + "." + pki.ControllersMAC(t.secret, "sandbox "+id+" for "+t.token)
+// Both forms of the sandbox's ID give the same.
+func (t tenant) accessToken(sandbox string) string {
+	id, _ := address.ParseSandboxID(sandbox)
+	return t.token + "." + pki.ControllersMAC(t.secret, "sandbox "+id.Public()+" for "+t.token)
 }
 
 func same(a, b string) bool { return hmac.Equal([]byte(a), []byte(b)) }
@@ -145,7 +147,7 @@ func (s *Server) grantOf(r *http.Request) (grant, error) {
 	return grant{}, unauthenticated("X-Access-Token is not this sandbox's: connect to it again")
 }
 
-// findAnywhere returns a sandbox of any tenant, as the controller sees it. Only who knows its secret finds it.
+// findAnywhere returns a sandbox of any tenant, as the controller sees it. The ID may lack its secret, and then proves nothing.
 func (s *Server) findAnywhere(ctx context.Context, id address.SandboxID) (box sandbox, err error) {
 	place, err := askLeader(ctx, s.control.Locate, &v1.LocateRequest{Id: id.Actor, Pending: true})
 	if err == nil {
@@ -165,6 +167,9 @@ func (s *Server) openPort(r *http.Request) (reply, error) {
 		return reply{}, invalid("the label names no port of a sandbox")
 	}
 	box, err := s.findAnywhere(ctx, id)
+	if err == nil && !same(box.id(), id.String()) {
+		err = notRunning(id.String())
+	}
 	if err == nil {
 		err = box.wake(ctx, true)
 	}

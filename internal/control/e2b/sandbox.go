@@ -61,6 +61,10 @@ func (b sandbox) address() address.SandboxID {
 
 func (b sandbox) id() string { return b.address().String() }
 
+func (b sandbox) has(id address.SandboxID) bool {
+	return same(b.id(), id.String()) || same(b.address().Public(), id.String())
+}
+
 func (b sandbox) label(key string) string { return b.actor.Spec.Labels[key] }
 
 // paused is false for a sandbox that sleeps, as one from a shared actor may: any use wakes that.
@@ -86,12 +90,13 @@ func (t tenant) find(ctx context.Context, text string) (sandbox, error) {
 	return t.inspect(ctx, id.Name, id)
 }
 
+// inspect takes an ID with its secret, or with none.
 func (t tenant) inspect(ctx context.Context, name string, id address.SandboxID) (sandbox, error) {
 	a, err := t.stet.Inspect(ctx, name)
 	b := sandbox{tenant: t, actor: a}
 	if err == nil && id.Secret != "" && a.SandboxSecret == "" {
 		err = rpc.Errorf(connect.CodeUnavailable, "the leading controller is too old for this sandbox: upgrade it")
-	} else if isNotFound(err) || err == nil && (!same(b.id(), id.String()) || b.ended()) {
+	} else if isNotFound(err) || err == nil && (!b.has(id) || b.ended()) {
 		err = errNoSandbox(id.String())
 	}
 	return b, err

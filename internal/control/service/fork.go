@@ -11,6 +11,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -38,6 +39,11 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 	copiesPresent := generation == 0 && req.Template == ""
 	if copiesPresent {
 		if since, err = svc.losses.baselineOf(ctx, parent.ID, false); err != nil {
+			return nil, err
+		}
+	}
+	if req.Template != "" && caller.IsTenant(ctx) {
+		if err := svc.checkNamesNoSecret(ctx, parent); err != nil {
 			return nil, err
 		}
 	}
@@ -77,6 +83,35 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 		}
 		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
 	})
+}
+
+// checkNamesNoSecret refuses a template that comes of a sandbox whose name is its secret, for as long as that exists.
+// A copy would find the name in /etc/hosts, and with it reach the sandbox's ports.
+func (svc createService) checkNamesNoSecret(ctx context.Context, template heads.Head) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	source, _ := address.ParseSandboxID(template.Spec.Labels[address.SourceLabel])
+	names := []string{template.Spec.Name, template.FirstName, source.Name, spec.Qualify(spec.Tenant(template.FirstName), source.Name)}
+	const mostNames = 36 // A root keeps no more.
+	for id := template.Parent; id != "" && len(names) < mostNames; {
+		ancestor, err := svc.repo.Heads.Read(ctx, id)
+		if err != nil {
+			return err
+		}
+		names, id = append(names, ancestor.Spec.Name), ancestor.Parent
+	}
+	for _, name := range names {
+		if !address.IsSecretName(name) {
+			continue
+		}
+		if _, err := svc.term.Heads.Named(ctx, name); err == nil {
+			return rpc.Errorf(connect.CodeFailedPrecondition,
+				"a copy of %s would learn the ID of an E2B sandbox from before version 6: an admin must first remove the sandbox of which it was made", template.Spec.Name)
+		} else if code := connect.CodeOf(err); code != connect.CodeNotFound {
+			return rpc.Errorf(connect.CodeUnavailable, "cannot look up the source of %s (%v): try again", template.Spec.Name, code) // The error may have the name.
+		}
+	}
+	return nil
 }
 
 // specOfFork returns its parent's, with what the request gives it of its own.

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/node/life"
 )
 
@@ -66,17 +67,18 @@ func (w statusService) readMetrics(report monitor.Report) {
 			continue
 		}
 		s, spec := w.status(r), r.Spec()
+		name := address.PublicName(spec.Name)
 		if loss := r.lastLoss.Load(); loss != nil {
-			report(lossMetric, float64(loss.Time.Seconds), spec.Name, r.ID())
+			report(lossMetric, float64(loss.Time.Seconds), name, r.ID())
 		}
 		if w.shows(r) {
-			report(ageMetric, max(0, time.Since(cmp.Or(s.CutAt, time.Now())).Seconds()), spec.Name, r.ID())
+			report(ageMetric, max(0, time.Since(cmp.Or(s.CutAt, time.Now())).Seconds()), name, r.ID())
 		}
 		if !s.FollowerAt.IsZero() {
-			report(followerMetric, max(0, time.Since(s.FollowerAt).Seconds()), spec.Name, r.ID())
+			report(followerMetric, max(0, time.Since(s.FollowerAt).Seconds()), name, r.ID())
 		}
 		if r.described.Load() { // Otherwise it has outlived the last worker, and its head is yet to be read.
-			report(generationMetric, float64(s.Generation), spec.Name, r.ID())
+			report(generationMetric, float64(s.Generation), name, r.ID())
 		}
 		for metric, value := range map[monitor.Metric]float64{
 			intervalMetric: max(0, spec.Interval.Seconds()),
@@ -86,7 +88,7 @@ func (w statusService) readMetrics(report monitor.Report) {
 			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes), sentMetric: float64(s.FollowerBytes),
 			memoryMetric: float64(s.Memory), stagedMetric: float64(s.Staged), cpuMetric: s.CPUTime.Seconds(),
 		} {
-			report(metric, value, spec.Name, r.ID())
+			report(metric, value, name, r.ID())
 		}
 	}
 }

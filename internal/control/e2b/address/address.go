@@ -46,15 +46,28 @@ type SandboxID struct{ Name, Actor, Secret string }
 
 // NewSandboxID returns the ID of an actor. One with an old name keeps the ID that its owner knows, which has no secret.
 func NewSandboxID(name, actor, secret string) SandboxID {
-	if len(name) == len(SandboxPrefix)+OldNameDigits {
+	if IsSecretName(name) {
 		secret = ""
 	}
 	return SandboxID{name, actor, secret}
 }
 
-var sandboxID = regexp.MustCompile(fmt.Sprintf(`^%s(?:[0-9a-z]{%d}-[0-9a-f]{40}|[0-9a-z]{%d}-[0-9a-f]{20})$`, SandboxPrefix, NameDigits, OldNameDigits))
+var secretName = regexp.MustCompile(fmt.Sprintf(`(?:^|/)%s[0-9a-z]{%d}$`, SandboxPrefix, OldNameDigits))
 
-// ParseSandboxID reports whether a text could be from [SandboxID.String].
+// IsSecretName reports whether an actor's name, with or without its tenant, is an old one.
+func IsSecretName(name string) bool { return secretName.MatchString(name) }
+
+// PublicName returns as much of an actor's name as opens no port. Of an old name it leaves out half the digits.
+func PublicName(name string) string {
+	if IsSecretName(name) {
+		return name[:len(name)-OldNameDigits+NameDigits]
+	}
+	return name
+}
+
+var sandboxID = regexp.MustCompile(fmt.Sprintf(`^%s(?:[0-9a-z]{%d}-(?:[0-9a-f]{20}){1,2}|[0-9a-z]{%d}-[0-9a-f]{20})$`, SandboxPrefix, NameDigits, OldNameDigits))
+
+// ParseSandboxID reports whether a text could be from [SandboxID.String] or [SandboxID.Public].
 func ParseSandboxID(text string) (SandboxID, bool) {
 	if !sandboxID.MatchString(text) {
 		return SandboxID{}, false
@@ -69,7 +82,7 @@ func (id SandboxID) Hash() []byte {
 	return sum[:16]
 }
 
-// Public leaves out the secret.
+// Public leaves out the secret. It names the sandbox to its tenant, and opens no port.
 func (id SandboxID) Public() string { return id.Name + "-" + id.Actor }
 
 func (id SandboxID) String() string { return id.Public() + id.Secret }
