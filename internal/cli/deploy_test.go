@@ -3,6 +3,7 @@ package cli_test
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -107,6 +108,22 @@ func TestDeployment(t *testing.T) {
 		}
 		conn.Close()
 	}
+
+	// The gateway speaks HTTPS unasked, and a new bundle for it keeps what was added to the old one.
+	path := config.BundlePath(c.Dir, "gateway-1")
+	text, err := os.ReadFile(path)
+	must(t, cmp.Or(err, os.WriteFile(path, append(text, "dir: /data\n"...), 0o600)))
+	c.Run("issue", "gateway", "gateway-1", "127.0.1.1")
+	if f, err := config.Load(path); err != nil || f.Dir != "/data" || f.URL != "https://127.0.1.1:7300" {
+		t.Errorf("the gateway's new bundle has the directory %q and the URL %q: %v", f.Dir, f.URL, err)
+	}
+	authority, err := os.ReadFile(filepath.Join(c.Dir, config.CAFile))
+	must(t, err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	raw, err := network.DialFrom(t.Context(), c.World.Host, "tcp", netip.MustParseAddrPort("127.0.1.1:7300"))
+	must(t, err)
+	must(t, errors.Join(tls.Client(raw, &tls.Config{RootCAs: roots, ServerName: "127.0.1.1"}).Handshake(), raw.Close()))
 
 	// A new store node replaces a dead founder, whose data it gets.
 	must(t, shows(1, "is running", "run", "--name", "a", "--", "sleep", "infinity"))

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +57,15 @@ Other nodes reach a node at its first HOST.`,
 			f, err := cluster.Issue(role, name, hosts...)
 			if err != nil {
 				return err
+			}
+			replaced := config.BundlePath(dir, name)
+			if info, err := os.Stat(path); err == nil && path != "-" && info.Mode().IsRegular() && info.Size() > 0 {
+				replaced = path
+			}
+			if kept, err := f.Inherit(replaced); err != nil {
+				return err
+			} else if len(kept) > 0 {
+				fmt.Fprintf(a.stderr, "Kept from %s: %s.\n", replaced, strings.Join(kept, ", "))
 			}
 			if token {
 				if !role.IsNode() {

@@ -80,7 +80,7 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 			if err != nil {
 				return fmt.Errorf("%s: %w", source, err)
 			}
-			if options := (&slog.HandlerOptions{Level: level}); a.format == asJSON {
+			if options := (&slog.HandlerOptions{Level: level, ReplaceAttr: withoutPrograms}); a.format == asJSON {
 				slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, options)))
 			} else {
 				slog.SetDefault(slog.New(slog.NewTextHandler(a.stderr, options)))

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -215,5 +218,64 @@ func TestACallThatAQuotaHasRefusedMayBeRepeated(t *testing.T) {
 				t.Errorf("with the quota %v, %s gave %s", limits.flags, method, got)
 			}
 		}
+	}
+}
+
+func TestATemplatesCopyHasNoneOfItsPast(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	acme := c.Tenant("acme")
+	c.Run("run", "--name", "base", "--", "sh", "-c", "echo PRIVATE; touch ready; exec sleep infinity")
+	c.Run("exec", "-d", "base", "--", "sh", "-c", "until test -e ready; do sleep 0.05; done", "PRIVATE")
+	c.Eventually(func() error {
+		var commands []struct {
+			ExitCode *int `json:"exit_code"`
+		}
+		if c.JSON(&commands, "command", "ls", "base"); commands[0].ExitCode == nil {
+			return errors.New("the command runs")
+		}
+		return nil
+	})
+	c.Run("exec", "-d", "base", "--", "sleep", "12345")
+	c.Run("suspend", "base")
+	c.Run("update", "base", "--shared")
+	seesNone := func(name string, verbs ...string) {
+		t.Helper()
+		for _, verb := range verbs {
+			if got := acme.Run(append(strings.Fields(verb), name)...); strings.Contains(got, "PRIVATE") {
+				t.Errorf("%s %s gives %q", verb, name, got)
+			}
+		}
+	}
+	acme.Run("fork", "--suspended", "--template", "base", "a")
+	seesNone("a", "logs")
+	acme.Run("fork", "a", "b")
+	seesNone("b", "logs", "command ls")
+	if got := acme.Run("command", "ls", "b"); !strings.Contains(got, "12345") {
+		t.Errorf("the running command is not among %s", got)
+	}
+	acme.Run("restart", "a", "--", "sh", "-c", "echo own; touch again; exec sleep infinity")
+	acme.Run("exec", "a", "--", "sh", "-c", "until test -e again; do sleep 0.05; done")
+	seesNone("a", "logs", "command ls")
+	acme.Run("suspend", "a")
+	if got := acme.Run("logs", "a"); strings.Contains(got, "PRIVATE") || !strings.Contains(got, "own") {
+		t.Errorf("the copy has saved the log %q", got)
+	}
+	if got := c.Run("logs", "base"); !strings.Contains(got, "PRIVATE") {
+		t.Errorf("the template has the log %q", got)
+	}
+
+	// Nor do the nodes' logs have what a tenant runs.
+	fails(t, acme, `cannot run "PRIVATE"`, "run", "--name", "c", "--", "PRIVATE")
+	logs, err := filepath.Glob(filepath.Join(c.Dir, "logs", "*.log"))
+	must(t, err)
+	var all []byte
+	for _, path := range logs {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		all = append(all, text...)
+	}
+	if !strings.Contains(string(all), "cannot run") || strings.Contains(string(all), "PRIVATE") {
+		t.Error("the nodes' logs lack that failure, or name its program")
 	}
 }

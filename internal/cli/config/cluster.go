@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -121,15 +122,13 @@ func OpenCluster(dir string) (*Cluster, error) {
 }
 
 // sharedWith returns those of a cluster's settings that a role has. It refuses any that is one node's own.
-func (f File) sharedWith(role pki.Role) (settings File, _ error) {
+func (f File) sharedWith(role pki.Role) (File, error) {
 	for i, key := range settingsOf(role) {
-		value := reflect.ValueOf(f).Field(i)
-		if !value.IsZero() && slices.Contains([]string{"dir", "listen", "advertise", "peer-listen", "peer-advertise"}, key) {
+		if !reflect.ValueOf(f).Field(i).IsZero() && slices.Contains([]string{"dir", "listen", "advertise", "peer-listen", "peer-advertise"}, key) {
 			return File{}, fmt.Errorf("%s has %s, which nodes cannot share: put it in one node's bundle, or give it as --%[2]s", SharedFile, key)
 		}
-		reflect.ValueOf(&settings).Elem().Field(i).Set(value)
 	}
-	return settings, nil
+	return f.settings(role), nil
 }
 
 // Issue returns the bundle of a node or user. Other nodes reach a node at the
@@ -179,9 +178,11 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.Advertise = hostPort(hosts[0], WorkerPort)
 	case pki.Gateway:
 		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
-		if f.URL == "" {
-			f.URL = "http://" + hostPort(hosts[0], GatewayPort)
-		}
+		f.Scheme = cmp.Or(f.Scheme, "https")
+		f.URL = cmp.Or(f.URL, f.Scheme+"://"+hostPort(hosts[0], GatewayPort))
+	}
+	if role.IsNode() {
+		f.issued = new(f.settings(role))
 	}
 	return f, nil
 }

@@ -59,6 +59,7 @@ type File struct {
 	URL     string `yaml:"url,omitempty" for:"gateway" help:"base of the URLs that users are given"`
 	TLSCert string `yaml:"tls-cert,omitempty" for:"gateway" help:"file with the certificate for serving HTTPS"`
 	TLSKey  string `yaml:"tls-key,omitempty" for:"gateway" help:"file with its key"`
+	Scheme  string `yaml:"scheme,omitempty" for:"gateway" help:"what it speaks under an https url without tls-cert: https, with its bundle's certificate, or http, behind a proxy"`
 
 	Domain string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
 	// DomainUnlisted lets a gateway give ports host names under any domain. It is off because
@@ -80,6 +81,7 @@ type File struct {
 	Egress      []string      `yaml:"egress,omitempty" for:"worker" help:"host:port of each egress node, through which actors connect to the outside (default: from the worker itself)"`
 	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
 	Hide        []string      `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
+	Show        []string      `yaml:"show,omitempty" for:"worker" help:"further paths in the host's /etc and /opt that every tenant's actors see"`
 	Sandboxes   string        `yaml:"sandboxes,omitempty" for:"worker" help:"whether actors may make namespaces and mounts, and use Landlock: allow or deny (default allow)"`
 	Memory      Size          `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
 	Bandwidth   Size          `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
@@ -107,6 +109,9 @@ type File struct {
 	Identity string `yaml:"identity,omitempty"`
 	// Sealed is the encrypted bundle in a token. See [File.Redeem].
 	Sealed string `yaml:"sealed,omitempty"`
+
+	// issued has the settings that a bundle had before any edit, if they are known. See [File.Inherit].
+	issued *File
 }
 
 // Load is Parse for the file at path.
@@ -141,6 +146,7 @@ func Parse(source string, r io.Reader) (File, error) {
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return File{}, fmt.Errorf("%s holds more than one YAML document: keep one", source)
 	}
+	f.issued = parseIssued(data)
 	return f, nil
 }
 
@@ -150,7 +156,7 @@ func (f File) Encode() []byte {
 	if err != nil {
 		panic(err) // a File holds only text
 	}
-	return data
+	return f.appendIssued(data)
 }
 
 // WritePrivate replaces the file at path, at once and durably, with one that

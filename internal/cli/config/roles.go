@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
@@ -59,14 +60,19 @@ func (f File) Worker() (worker.Config, error) {
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
-		DenySandboxes: f.Sandboxes == "deny",
-		DrainOnStop:   f.OnStop == "drain", StopTimeout: f.StopTimeout,
+		DenySandboxes: f.Sandboxes == "deny", Show: f.Show,
+		DrainOnStop: f.OnStop == "drain", StopTimeout: f.StopTimeout,
 	}
 	if !slices.Contains([]string{"", "restart", "drain"}, f.OnStop) {
 		return c, fmt.Errorf("on-stop: invalid value %.40q: write restart or drain", f.OnStop)
 	}
 	if !slices.Contains([]string{"", "allow", "deny"}, f.Sandboxes) {
 		return c, fmt.Errorf("sandboxes: invalid value %.40q: write allow or deny", f.Sandboxes)
+	}
+	for _, path := range f.Show {
+		if clean := filepath.Clean(path) + "/"; !strings.HasPrefix(clean, "/etc/") && !strings.HasPrefix(clean, "/opt/") {
+			return c, fmt.Errorf("show: invalid path %.80q: name /etc, /opt or something in them", path)
+		}
 	}
 	if f.StopTimeout < 0 {
 		return c, fmt.Errorf("stop-timeout: invalid time %v: write it like 30s", f.StopTimeout)
@@ -101,10 +107,12 @@ func (f File) Gateway() (gateway.Config, error) {
 	}
 	if (f.TLSCert == "") != (f.TLSKey == "") {
 		err = errors.New("only one of tls-cert and tls-key is set: give both")
+	} else if !slices.Contains([]string{"", "http", "https"}, f.Scheme) {
+		err = fmt.Errorf("scheme: invalid value %.40q: write https or http", f.Scheme)
 	}
 	return gateway.Config{
 		Name: id.Node, Dir: f.dir(id), Identity: id, Controllers: f.Controllers,
-		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey,
+		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey, OwnCert: f.Scheme == "https",
 		Domain: f.Domain, DomainUnlisted: f.DomainUnlisted, StopTimeout: f.StopTimeout,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,
 	}, errors.Join(err, addresses("peer-advertise", f.PeerAdvertise), urls("url", f.URL), addresses("controllers", f.Controllers...))

@@ -46,6 +46,8 @@ type Config struct {
 	DomainUnlisted bool
 	// Cert and Key, if set, are the paths of PEM files with which to serve HTTPS.
 	Cert, Key string
+	// OwnCert has it serve an https URL with Identity's certificate, if Cert is not set. Otherwise a proxy in front must.
+	OwnCert bool
 	// StopTimeout is how long it waits for open connections when it is asked to stop. 0 means the default.
 	StopTimeout time.Duration
 	// Controllers are host:port addresses.
@@ -111,6 +113,8 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("gateway certificate: %w", err)
 		}
 		public = &tls.Config{Certificates: []tls.Certificate{cert}}
+	} else if config.OwnCert && base.Scheme == "https" {
+		public = &tls.Config{Certificates: config.Identity.PublicTLS().Certificates}
 	}
 	config.Identity.RememberRevocations(config.Dir)
 	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)

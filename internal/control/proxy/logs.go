@@ -102,6 +102,9 @@ func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, 
 	if head.State == heads.Removed {
 		return request.ErrRemoved
 	}
+	if head.Latest().Template {
+		return nil
+	}
 	generation, err := s.config.Repo.Heads.Open(brief, head, head.Latest())
 	if err == nil {
 		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {

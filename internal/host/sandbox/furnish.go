@@ -39,7 +39,8 @@ func (a *assembly) furnish(path string) error {
 	if a.Image {
 		return a.furnishImage(root)
 	}
-	if _, err := root.Lstat("." + furnished); !errors.Is(err, fs.ErrNotExist) {
+	if info, err := root.Lstat("." + furnished); !errors.Is(err, fs.ErrNotExist) {
+		a.listedOnly = err == nil && info.Mode() == listedOnlyMode
 		return err
 	}
 
@@ -76,7 +77,8 @@ func (a *assembly) furnish(path string) error {
 	if err != nil {
 		return err
 	}
-	return root.WriteFile("."+furnished, nil, 0o600)
+	a.listedOnly = true
+	return root.WriteFile("."+furnished, nil, listedOnlyMode)
 }
 
 // namesFile lists the host names under which a root has run, newest first.

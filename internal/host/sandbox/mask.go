@@ -152,6 +152,7 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return err
 		}
 	}
+	a.Hide = append(a.Hide, a.unshown(dir, source)...)
 	for _, path := range below(source, a.Hide) {
 		if err := a.whiteout(source, layer, strings.TrimPrefix(path, source)); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)

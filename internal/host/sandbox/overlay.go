@@ -117,7 +117,7 @@ func benchPath(role, dir string) string { return workbench + "/" + role + "-" + 
 
 func (a *assembly) makeLowerLayers(dir string) error {
 	source := hostSource(dir, a.Hide)
-	if source == "" { // An overlay has no whiteout for its root.
+	if source == "" || a.seesNothingOf(dir) { // An overlay has no whiteout for its root.
 		source = benchPath("nothing", dir)
 		if err := os.Mkdir(source, 0o755); err != nil {
 			return err

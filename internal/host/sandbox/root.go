@@ -57,6 +57,8 @@ type assembly struct {
 	sources map[string]string
 	// names are the actor's host name, and those that it has had.
 	names []string
+	// listedOnly says that the root has [listedOnlyMode].
+	listedOnly bool
 }
 
 func (a *assembly) mountVolume() error {

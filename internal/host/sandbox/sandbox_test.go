@@ -160,6 +160,7 @@ func checkSecrets(t *testing.T, c Config) *Sandbox {
 	put(t, etc+"/pip.conf", "# no password here\nindex-url = https://example.test/PUBLIC\n", 0o644)
 	put(t, opt+"/open", "PUBLIC\n", 0o644)
 	c.Hide = []string{"/opt/stet", "/opt/missing/file"}
+	c.Show = []string{"/etc", "/opt"}
 
 	runtime.LockOSThread()
 	check(t, unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
@@ -200,6 +201,7 @@ func TestWhatIsHiddenStaysSo(t *testing.T) {
 		os.Symlink("linked/npmrc", etc+"/step"), os.Symlink("step", etc+"/npmrc"), os.Symlink("vault/site.key", etc+"/listed"))
 	c := newConfig(t)
 	c.Hide = []string{"/opt", "/etc/linked/late", "/etc/missing/late", "/etc/listed"}
+	c.Show = []string{"/etc", "/opt"}
 
 	runtime.LockOSThread()
 	check(t, unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))

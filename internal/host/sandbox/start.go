@@ -67,6 +67,8 @@ type Config struct {
 	// Hide lists host paths that the actor must not see even if others may read them,
 	// such as Stet's own configuration. Dir and Root are always hidden.
 	Hide []string
+	// Show lists what a new Root sees of the host's /etc and /opt, beyond a fixed list. Hide overrides it.
+	Show []string
 	// Nests lets programs make namespaces and mounts. The caller must then judge their mounts and netlink sockets, as the engine does.
 	Nests bool
 	// Landlock lets them use that too.

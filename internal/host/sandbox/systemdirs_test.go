@@ -80,3 +80,24 @@ func TestAWrittenDirectoryShowsWhatIsBehindTheHostsNewLink(t *testing.T) {
 	check(t, os.Rename(tool, tool+"-2"), os.Symlink("tool-2", tool))
 	run(t, c, "cd "+tool+"; ls; cat main lib/*", "lib main main mine lib/part")
 }
+
+func TestANewRootSeesOnlyWhatIsListed(t *testing.T) {
+	t.Parallel()
+	c, host := newConfig(t), t.TempDir()
+	for _, path := range []string{"etc/services", "etc/ssl/certs/a", "etc/default/locale", "etc/default/agent", "etc/cron.d/job", "etc/app/a", "etc/app/b", "opt/tool/a", "opt/other"} {
+		put(t, host+"/"+path, "host", 0o644)
+	}
+	runtime.LockOSThread()
+	check(t, unshareMounts())
+	check(t, unix.Mount(host+"/opt", "/opt", "", unix.MS_BIND, ""), unix.Mount(host+"/etc", "/etc", "", unix.MS_BIND, ""))
+	sees := func(want string) {
+		t.Helper()
+		check(t, run(t, c, "cd /; test -d etc/cron.d && grep -rlx host etc opt | sort", want).Close())
+	}
+	sees("etc/default/locale etc/services etc/ssl/certs/a")
+	c.Show = []string{"/etc/app/a", "/opt/tool/"}
+	sees("etc/app/a etc/default/locale etc/services etc/ssl/certs/a opt/tool/a")
+	c.Show = nil
+	check(t, os.Chmod(c.Root+furnished, 0o600)) // As version 5 has left it.
+	sees("etc/app/a etc/app/b etc/cron.d/job etc/default/agent etc/default/locale etc/services etc/ssl/certs/a opt/other opt/tool/a")
+}

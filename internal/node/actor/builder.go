@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -84,10 +85,14 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 
 func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName string, with *helpers) sandbox.Config {
 	config, actor := in.host.config, in.record.Spec
+	show := in.host.config.Show
+	if spec.Tenant(in.record.Spec.Name) == "" { // The default tenant is the operator's own.
+		show = append([]string{"/opt"}, show...)
+	}
 	return sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: show,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(firstName),
 	}
 }
@@ -173,7 +178,7 @@ func (in builder) blame(ctx context.Context, err error) error {
 }
 
 // restart takes in what an actor has written, and returns its program.
-func (in builder) restart(ctx context.Context, saved *packstore.Generation) (_ engine.Command, undos []command.Spec, _ error) {
+func (in builder) restart(ctx context.Context, saved *packstore.Generation, from heads.Kept) (_ engine.Command, undos []command.Spec, _ error) {
 	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		err = errNoFiles
@@ -181,17 +186,30 @@ func (in builder) restart(ctx context.Context, saved *packstore.Generation) (_ e
 	if err != nil {
 		return cmd, nil, in.blame(ctx, err)
 	}
-	if err := in.loadOutput(ctx, saved); err != nil {
+	if err := in.loadOutput(ctx, saved, from); err != nil {
 		return cmd, nil, err
 	}
 	undos = in.commands.Undos()
-	return cmd, undos, in.adoptCommands()
+	return cmd, undos, in.inheritCommands(from)
 }
 
-func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) error {
+// inheritCommands follows loadOutput, once the processes are there.
+func (in builder) inheritCommands(from heads.Kept) error {
+	err := in.adoptCommands()
+	if err == nil && from.Template {
+		in.commands.DropEnded()
+	}
+	return err
+}
+
+func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation, from heads.Kept) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
-	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
+	load := (*outlog.Log).Load
+	if from.Template {
+		load = (*outlog.Log).Skip
+	}
+	group.Go(func() error { return load(in.logs, ctx, saved.Space(outlog.LogSpace)) })
+	group.Go(func() error { return load(in.events, ctx, saved.Space(outlog.EventSpace)) })
 	group.Go(func() error { return in.loadLookups(ctx, saved.Space(lookupSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
 	return group.Wait()
@@ -199,7 +217,7 @@ func (in builder) loadOutput(ctx context.Context, saved *packstore.Generation) e
 
 func (in builder) restore(ctx context.Context, saved *packstore.Generation, plan life.Plan) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return in.loadOutput(ctx, saved) })
+	group.Go(func() error { return in.loadOutput(ctx, saved, plan.From) })
 	group.Go(func() error { return in.restoreProcesses(ctx, saved, plan) })
 	return group.Wait()
 }

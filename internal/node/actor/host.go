@@ -62,6 +62,8 @@ type Config struct {
 	Fence   *fence.Fence
 	// Hide lists host paths, besides Dir, that actors must not see.
 	Hide []string
+	// Show lists what every tenant sees of the host's /etc and /opt, beyond a fixed list.
+	Show []string
 	// DenySandboxes keeps actors from making sandboxes of their own.
 	DenySandboxes bool
 	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory

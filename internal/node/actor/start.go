@@ -96,7 +96,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		var cmd engine.Command
 		var undos []command.Spec
 		if from.Afresh {
-			cmd, undos, err = b.restart(ctx, saved)
+			cmd, undos, err = b.restart(ctx, saved, from)
 		} else {
 			cmd, err = b.seed(ctx)
 		}
@@ -123,7 +123,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(), "mirrored", in.mirrored,
 		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
 	in.begin = func(_ context.Context, head heads.Head) error { return in.resume(head, took) }
-	return in.adoptCommands()
+	return b.inheritCommands(from)
 }
 
 // removeDrafts waits briefly for that, so that no later upload is given the pid by which a draft is named. A failure costs only room.

@@ -202,6 +202,15 @@ func (s *Set) Adopt(processes []Process) (err error) {
 	return nil
 }
 
+// DropEnded forgets the commands that have ended. Call it after [Set.Adopt].
+func (s *Set) DropEnded() {
+	for _, c := range s.List() {
+		if _, exit := c.Status(); exit != nil {
+			s.drop(c)
+		}
+	}
+}
+
 // announce makes the log of a command that is about to be started, so that the next worker knows it if this one is killed.
 func (s *Set) announce(spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}

@@ -139,7 +139,7 @@ func openHost(c Config) (_ *realHost, err error) {
 		return nil, err
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
-		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, DenySandboxes: c.DenySandboxes,
+		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, Show: c.Show, DenySandboxes: c.DenySandboxes,
 		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster, Keys: c.keys,
 	})
 	return h, err

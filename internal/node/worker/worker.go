@@ -61,6 +61,8 @@ type Config struct {
 	Egress []string
 	// Hide lists host paths, besides Dir, that actors must not see, such as those of credentials.
 	Hide []string
+	// Show lists what every tenant sees of the host's /etc and /opt, beyond a fixed list.
+	Show []string
 	// DenySandboxes keeps actors from making sandboxes of their own.
 	DenySandboxes bool
 	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.

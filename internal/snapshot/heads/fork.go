@@ -63,8 +63,9 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
 	if from := spec.Tenant(parent.Spec.Name); from != spec.Tenant(actor.Name) {
 		child.FirstName = spec.Qualify(from, spec.Bare(child.FirstName))
+		source.Template = source.Template || parent.Spec.Shared
 	}
-	child.Push(Kept{CutAt: m.CutAt, Manifest: source.Manifest, Afresh: source.Afresh})
+	child.Push(Kept{CutAt: m.CutAt, Manifest: source.Manifest, Afresh: source.Afresh, Template: source.Template})
 	if source.Afresh {
 		child.Needs, child.Footprint.Memory = nil, 0
 	}

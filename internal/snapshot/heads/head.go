@@ -131,6 +131,8 @@ type Kept struct {
 	Final bool `json:"final,omitempty"`
 	// Afresh marks a restart: only the files and output count, and the actor's program is started on them.
 	Afresh bool `json:"afresh,omitempty"`
+	// Template marks a shared actor's generation in another tenant's copy. Its logs, events and ended commands are not the copy's.
+	Template bool `json:"template,omitempty"`
 }
 
 // agreed returns the time of the cut by most clocks, by which alone history is retired.

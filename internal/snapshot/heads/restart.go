@@ -91,7 +91,7 @@ func (t *Table) UndoRestart(ctx context.Context, seen Head) (Head, error) {
 			return ErrFenced
 		}
 		was := h.endTrial()
-		if err := t.commitAgain(ctx, h, Kept{Manifest: h.Latest().Manifest, Afresh: was.Afresh, Final: was.Final}); err != nil {
+		if err := t.commitAgain(ctx, h, Kept{Manifest: h.Latest().Manifest, Afresh: was.Afresh, Final: was.Final, Template: h.Latest().Template}); err != nil {
 			return err
 		}
 		h.Due, h.Rest, h.ExitCode, h.RollbackID = h.Due && !was.Rests, was.Rest, was.ExitCode, was.RollbackID

@@ -111,7 +111,7 @@ func (t *Table) commitAgain(ctx context.Context, h *Head, target Kept) error {
 		return err
 	}
 	now := time.Now()
-	h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final})
+	h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final, Template: target.Template})
 	h.State, h.Due, h.ExitCode, h.Needs, h.Footprint = Suspended, true, 0, m.Needs, m.Footprint
 	if target.Final {
 		h.State, h.Due = Exited, false

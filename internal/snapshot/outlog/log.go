@@ -78,6 +78,22 @@ func (t *Log) Load(ctx context.Context, saved page.Space) error {
 	return err
 }
 
+// Skip has a new log begin after the last committed generation's, none of which the next one keeps.
+func (t *Log) Skip(_ context.Context, saved page.Space) error {
+	present := saved.Present()
+	if len(present) == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	end := int64(present[len(present)-1].End)
+	t.start, t.saved, t.end = end, end, end
+	if err := t.window.slide(t.path, end, nil); err != nil {
+		return err
+	}
+	return t.window.truncate(end)
+}
+
 // Append adds data. Up to [MaxData] bytes of the System stream stay in one record.
 func (t *Log) Append(stream Stream, data []byte) error {
 	now := time.Now()

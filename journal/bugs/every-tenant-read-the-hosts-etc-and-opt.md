@@ -1,0 +1,15 @@
+# Every tenant read the host's /etc and /opt
+
+**Found by** a model that read the manual's limits.
+
+**How it showed.** An actor read any world-readable file there, such as a monitoring agent's settings with its key.
+
+**Cause.** Stet hid a list of known secrets, and showed the rest.
+
+**Fix.** A new root sees a fixed list of `/etc`, and `/opt` only if it is the default tenant's. The setting `show` adds to both. The root itself records that it is new, so older actors and their forks keep what their programs may use.
+
+**Cost.** About 70 more whiteouts at each start on a Debian host. A program whose settings are not on the list needs `show`.
+
+**Left.** The unlisted names are whiteouts, so a name that the host adds to `/etc` shows in running actors until their next restore. An overlay always merges its layers' roots. The alternative is a copy of the listed files at each start, which has not been built.
+
+**Test.** `TestANewRootSeesOnlyWhatIsListed`.
