@@ -43,9 +43,14 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 		active int64
 	}
 	var all, closed []candidate
-	for _, c := range s.list() {
+	conns, sharing := s.list(), map[[2]netip.AddrPort]int{}
+	for _, c := range conns {
+		sharing[c.atActor]++
+	}
+	for _, c := range conns {
 		switch {
 		case c.covered == nil:
+		case sharing[c.atActor] > 1 && c.socket.ending() != nil: // The actor's socket at those addresses may be a later one, with other bytes.
 		case has(c.atActor[0], c.atActor[1]):
 			all = append(all, candidate{c, c.socket.active.Load()})
 		case s.savesLastBytes(c) && !c.socket.flushed.Load():
