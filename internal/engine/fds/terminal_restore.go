@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -159,6 +160,11 @@ func (r *Restorer) openTerminals() (err error) {
 			opener, path = leader, "/dev/tty"
 		}
 		fd, err := opener.Call(unix.SYS_OPEN, path, flags)
+		if opener.Landlocked && err == nil { // Its domain may have withheld the right to ioctl, which every saved one has.
+			if _, denied := opener.Call(unix.SYS_IOCTL, fd, unix.TIOCGDEV, 0); errors.Is(denied, unix.EACCES) {
+				err = cmp.Or(script.Close(opener, []int{int(fd)}), denied)
+			}
+		}
 		if opener.Landlocked && errors.Is(err, unix.EACCES) { // The same terminal comes back under its other name.
 			opener, path = r.init, slave
 			fd, err = opener.Call(unix.SYS_OPEN, path, flags)

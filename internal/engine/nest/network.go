@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	longestBacklog    = "core/somaxconn"
+	mostGroups        = "ipv4/igmp_max_memberships"
 	unprivilegedPorts = "ipv4/ip_unprivileged_port_start"
 	firstLocalPort    = 32768 // Of ip_local_port_range in a new namespace.
 )
@@ -22,8 +24,8 @@ var networkSettings = []struct {
 	usual        uint64
 }{
 	{"unix/max_dgram_qlen", "unx.sysctl_max_dgram_qlen", 10},
-	{"core/somaxconn", "core.sysctl_somaxconn", 4096},
-	{"ipv4/igmp_max_memberships", "ipv4.sysctl_igmp_max_memberships", 20},
+	{longestBacklog, "core.sysctl_somaxconn", 4096},
+	{mostGroups, "ipv4.sysctl_igmp_max_memberships", 20},
 	{unprivilegedPorts, "ipv4.sysctl_ip_prot_sock", 1024},
 	{"ipv4/ip_nonlocal_bind", "ipv4.sysctl_ip_nonlocal_bind", 0},
 	{"ipv6/ip_nonlocal_bind", "ipv6.sysctl.ip_nonlocal_bind", 0},
@@ -49,13 +51,35 @@ func (n *Namespace) setUpNetwork(s *script.Script) {
 		writeFile(s, "/proc/sys/net/ipv4/ip_local_port_range", strconv.Itoa(int(start))+" 65535")
 	}
 	for _, setting := range networkSettings {
-		if value, changed := n.Settings[setting.name]; changed {
+		if value, changed := n.Settings[setting.name]; changed && !isLowered(setting.name, value, setting.usual) {
 			writeFile(s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))
 		}
 	}
 	if n.LoopbackUp {
 		setLoopback(s, unix.IFF_UP)
 	}
+}
+
+// isLowered reports whether a setting is a limit that could fail a restore, and that no socket keeps a copy of.
+func isLowered(name string, value int32, usual uint64) bool {
+	return (name == longestBacklog || name == mostGroups) && int64(value) < int64(usual)
+}
+
+// lowerLimits sets those of a network namespace that setUpNetwork has left out.
+func (r *Restorer) lowerLimits(id ID) error {
+	var s script.Script
+	for _, setting := range networkSettings {
+		if value, changed := r.Get(id).Settings[setting.name]; changed && isLowered(setting.name, value, setting.usual) {
+			writeFile(&s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))
+		}
+	}
+	if s.Len() == 0 {
+		return nil
+	}
+	return r.Visit(id, func() error {
+		_, err := s.Run(r.init)
+		return err
+	})
 }
 
 func setLoopback(s *script.Script, flags byte) {

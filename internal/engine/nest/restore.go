@@ -243,6 +243,9 @@ func (r *Restorer) Spare() int32 {
 // Finish has each pid namespace go on from its last id, and sets the limits on namespaces. No task or namespace may be made afterwards.
 func (r *Restorer) Finish() error {
 	for i, n := range r.Namespaces {
+		if err := r.lowerLimits(ID(i + 1)); err != nil {
+			return err
+		}
 		if n.Kind == User && len(n.Users.Limits) > 0 {
 			if err := r.As(ID(i+1), n.Users.setLimits); err != nil {
 				return err

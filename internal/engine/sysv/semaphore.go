@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -219,6 +220,15 @@ func (ns *namespace) restoreSemaphores(s *SemaphoreSet) error {
 	return nil
 }
 
+// has reports whether a process is in the namespace, as init is. One that has left is still the last user
+// of its semaphores, and has undo values only for those of the same ids in its new one.
+func (ns *namespace) has(pid pidns.ActorPID) bool {
+	// A process that has gone fails the restore anyway.
+	own, _ := os.Readlink(ns.procs[1].Path("ns/ipc"))
+	its, _ := os.Readlink(ns.procs[pid].Path("ns/ipc"))
+	return its == own
+}
+
 func (ns *namespace) fillSemaphores(s *SemaphoreSet) error {
 	if err := ns.create("sem", s.Object, inject.NewCall(unix.SYS_SEMGET, s.Key, len(s.Values), createFlags)); err != nil {
 		return err
@@ -237,6 +247,9 @@ func (ns *namespace) fillSemaphores(s *SemaphoreSet) error {
 		}
 	}
 	for _, u := range touches {
+		if !ns.has(u.Pid) {
+			continue
+		}
 		o := s.shift(u.Index, u.Amount)
 		o.add(int(s.Values[u.Index]), 0)
 		if err := ns.procs[u.Pid].Run(o.call(s.ID)); err != nil {

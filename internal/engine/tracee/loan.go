@@ -98,13 +98,21 @@ func (l *loan) giveBack() (err error) {
 	if stranger, _ := l.isStranger(); stranger { // The attach tells of any other failure.
 		guise, err = l.findDisguise()
 	}
+	unqueued := d.Stop == AtSignal && le.Uint32(d.Info) >= firstRealTime
+	if err == nil && l.state == stopped && unqueued {
+		err = l.tracer.group.alone(l.Thread, func() error {
+			queued, err := l.queueInFront(d.Info)
+			unqueued = !queued
+			return errors.Join(err, l.do(l.unmapScratch))
+		})
+	}
 	if err == nil && l.state == stopped && guise.hidden {
 		err = l.reveal(guise)
 	}
 	if err == nil && l.state == stopped {
 		err = l.do(l.leaveParked)
 	}
-	if err == nil && d.Stop == AtSignal && le.Uint32(d.Info) >= firstRealTime {
+	if err == nil && unqueued {
 		err = l.queueRealTime(unix.Signal(le.Uint32(d.Info)))
 	}
 	if err != nil {
@@ -136,6 +144,32 @@ func (l *loan) giveBack() (err error) {
 
 // firstRealTime is the kernel's SIGRTMIN.
 const firstRealTime = 32
+
+// queueInFront queues a real-time signal before those of its number that wait for the thread, and reports whether there were
+// any and it could. The kernel only appends, so the thread takes each of the others and sends it to itself again.
+func (l *loan) queueInFront(info []byte) (bool, error) {
+	l.ahead.noSignals = false // Some may have come in the pause.
+	waiting, err := l.Pending(false)
+	sig := le.Uint32(info)
+	send := func(info []byte) inject.Call {
+		return inject.NewCall(unix.SYS_RT_TGSIGQUEUEINFO, l.PidOf(l.Process), l.IDOf(l.Thread), sig, info)
+	}
+	var rotation []inject.Call
+	for _, other := range waiting {
+		if le.Uint32(other[:]) == sig {
+			rotation = append(rotation, inject.NewCall(unix.SYS_RT_SIGTIMEDWAIT, amd64.Words(1<<(sig-1)), nil, amd64.Words(0, 0), 8), send(other[:]))
+		}
+	}
+	if err != nil || len(rotation) == 0 {
+		return false, err
+	}
+	if err := l.Run(send(info)); errors.Is(err, unix.EAGAIN) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, l.Run(rotation...)
+}
 
 // queueRealTime sends the parked thread the signal at which it is to stop. The program may have reached its limit on queued
 // signals, which binds only those for one thread. No other thread of its process runs, and so none takes the signal.

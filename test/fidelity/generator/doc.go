@@ -10,6 +10,8 @@
 //
 // testdata/sandboxes.c covers nested namespaces and their mounts. Bubblewrap is restored at random instants of its work.
 //
+// testdata/rights.py covers what processes hold from before they gave up the right to make it.
+//
 // For a longer run:
 //
 //	go test ./test/fidelity/generator -seeds 100 -restores 20 -pressure -timeout 1h

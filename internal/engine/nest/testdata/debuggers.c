@@ -41,6 +41,23 @@ static void no_signals(void) {
 	CHECK(!ptrace(PTRACE_CONT, child, 0, 40) && waitpid(child, &status, 0) == child && status == 40);
 }
 
+static void queued_signals(void) {
+	siginfo_t info;
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = seized_child();
+	for (int value = 1; value <= 4; value++) {
+		info = (siginfo_t){.si_signo = 40, .si_code = SI_QUEUE, .si_int = value};
+		CHECK(!syscall(SYS_rt_tgsigqueueinfo, child, child, 40, &info) && (value > 1 || waitpid(child, NULL, 0) == child));
+	}
+	cut();
+	checkpoint();
+	for (int value = 1; value <= 4; value++) {
+		CHECK(value == 1 || (!ptrace(PTRACE_CONT, child, 0, 0) && waitpid(child, NULL, 0) == child));
+		CHECK(!ptrace(PTRACE_GETSIGINFO, child, 0, &info) && info.si_signo == 40 && info.si_int == value);
+	}
+	CHECK(!ptrace(PTRACE_PEEKSIGINFO, child, &(struct __ptrace_peeksiginfo_args){.nr = 1}, &info) && !kill(child, SIGKILL));
+}
+
 static void idle_register(void) {
 	CHECK(!prctl(PR_SET_DUMPABLE, 1));
 	pid_t child = seized_child();
@@ -71,5 +88,6 @@ static void other_user(void) {
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"landlocked", landlocked}, {"entered", entered}, {"no_signals", no_signals}, {"idle_register", idle_register}, {"other_user", other_user},
+		{"queued_signals", queued_signals},
 	}, argv);
 }

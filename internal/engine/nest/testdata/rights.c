@@ -41,15 +41,44 @@ static void read_only(void) {
 	CHECK(read(fifo, name, 2) == 1 && write(slave, "x", 1) == 1 && read(master, name, 2) == 1);
 }
 
-static void own_terminal(void) {
+static void own_terminal_without(uint64_t rights) {
 	int master, slave;
 	descend();
 	CHECK(setsid() > 0 && !openpty(&master, &slave, NULL, NULL, NULL) && !ioctl(slave, TIOCSCTTY, 0));
 	signal(SIGHUP, SIG_IGN);
 	int own = open("/dev/tty", O_RDWR);
-	restrict_to(ruleset(WRITE, 0, 0));
+	restrict_to(ruleset(rights, 0, 0));
 	checkpoint();
+	cut();
 	CHECK(write(own, "x", 1) == 1 && read(master, &(char){0}, 1) == 1 && tcgetsid(own) == getpid());
+}
+
+static void own_terminal(void) { own_terminal_without(WRITE); }
+
+static void own_ioctl(void) { own_terminal_without(1 << 15); } // LANDLOCK_ACCESS_FS_IOCTL_DEV
+
+static void left_semaphore(void) {
+	CHECK(!semop(semget(0, 1, 0600), &(struct sembuf){0, 1, 0}, 1));
+	enter(0, CLONE_NEWIPC);
+	int set = semget(0, 1, 0600);
+	CHECK(!semop(set, &(struct sembuf){0, 1, SEM_UNDO}, 1) && !semop(set, &(struct sembuf){0, -1, 0}, 1));
+	checkpoint();
+	CHECK(semctl(set, 0, GETVAL) == 0);
+}
+
+static void low_limits(void) {
+	const struct sockaddr_un address = {AF_UNIX, "\0low"};
+	enter(0, CLONE_NEWNET);
+	put("/proc/sys/net/core/somaxconn", "2");
+	int server = socket(AF_UNIX, SOCK_STREAM, 0), member = socket(AF_INET, SOCK_DGRAM, 0);
+	CHECK(!bind(server, (void *)&address, sizeof address) && !listen(server, 9));
+	for (int i = 0; i < 9; i++) {
+		CHECK(!connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&address, sizeof address) && accept(server, NULL, NULL) >= 0);
+		CHECK(!setsockopt(member, IPPROTO_IP, IP_ADD_MEMBERSHIP, &(struct ip_mreqn){{htonl(0xe0000100 + i)}, {0}, 1}, sizeof(struct ip_mreqn)));
+	}
+	put("/proc/sys/net/ipv4/igmp_max_memberships", "1");
+	restore_twice();
+	CHECK(atoi(get("/proc/sys/net/core/somaxconn")) == 2 && atoi(get("/proc/sys/net/ipv4/igmp_max_memberships")) == 1);
 }
 
 static void ipc(void) {
@@ -233,6 +262,7 @@ static void idle_policy(void) {
 
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
+		{"own_ioctl", own_ioctl}, {"left_semaphore", left_semaphore}, {"low_limits", low_limits},
 		{"read_only", read_only}, {"own_terminal", own_terminal}, {"ipc", ipc}, {"lease", lease}, {"client", client}, {"closed_root", closed_root},
 		{"loopback_down", loopback_down}, {"long_queue", long_queue}, {"rule_on_socket", rule_on_socket}, {"queues", queues}, {"orphan", orphan},
 		{"nested_orphan", nested_orphan}, {"owners", owners}, {"late_listener", late_listener}, {"idle_policy", idle_policy},
