@@ -646,3 +646,5 @@ func (s *fakeSession) KillFirst() error { return s.SignalGroup(syscall.SIGKILL, 
 func (s *fakeSession) ReadAllOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
 	return s.ReadOutput(ctx, p, deliver)
 }
+
+func (in *fakeInstance) Hurry() {}

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	_ "embed"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/engine"
@@ -16,7 +19,7 @@ import (
 var unrestorable string
 
 // startUnrestorable runs that program as the actor a, on the first of two workers, and saves it.
-func startUnrestorable(t *testing.T, how, hotMiB string, flags ...string) *localtest.Cluster {
+func startUnrestorable(t *testing.T, hotMiB string, flags ...string) *localtest.Cluster {
 	t.Helper()
 	if err := engine.CanNest(); err != nil {
 		t.Skip(err)
@@ -26,7 +29,7 @@ func startUnrestorable(t *testing.T, how, hotMiB string, flags ...string) *local
 	if hotMiB == "0" {
 		run = append(run, "--interval=0")
 	}
-	c.Run(append(run, "--", "unshare", "--map-root-user", "--net", "python3", "-c", unrestorable, how, hotMiB)...)
+	c.Run(append(run, "--", "unshare", "--map-root-user", "--net", "python3", "-c", unrestorable, hotMiB)...)
 	awaitStep(c, "before")
 	c.Checkpoint("a")
 	return c
@@ -41,10 +44,14 @@ func awaitStep(c *localtest.Cluster, want string) {
 	})
 }
 
-func awaitTrialCopies(c *localtest.Cluster, pattern string, want int) {
+func trialCopies(c *localtest.Cluster, entry string) string {
+	return filepath.Join(c.Node("worker-1").Disk, "actors", "trial-*", entry)
+}
+
+func awaitNoTrialCopy(c *localtest.Cluster) {
 	c.Eventually(func() error {
-		if copies, _ := filepath.Glob(filepath.Join(c.Node("worker-1").Disk, "actors", "trial-*", pattern)); len(copies) != want {
-			return fmt.Errorf("the trials' copies are %v, and should be %d", copies, want)
+		if copies, _ := filepath.Glob(trialCopies(c, "")); len(copies) > 0 {
+			return fmt.Errorf("trials have left %v", copies)
 		}
 		return nil
 	})
@@ -52,7 +59,7 @@ func awaitTrialCopies(c *localtest.Cluster, pattern string, want int) {
 
 func TestACutThatCannotBeRestoredIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startUnrestorable(t, "fails", "0", "--lease=5s")
+	c := startUnrestorable(t, "0", "--lease=5s")
 	before := c.Inspect("a")
 	c.Run("exec", "a", "--", "touch", "/app/enter")
 	awaitStep(c, "inside")
@@ -69,12 +76,12 @@ func TestACutThatCannotBeRestoredIsRefused(t *testing.T) {
 	c.Run("suspend", "a")
 	c.Run("resume", "a")
 	awaitStep(c, "after")
-	awaitTrialCopies(c, "", 0)
+	awaitNoTrialCopy(c)
 }
 
 func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 	t.Parallel()
-	c := startUnrestorable(t, "fails", "12", "--bandwidth", starved)
+	c := startUnrestorable(t, "12", "--bandwidth", starved)
 	awaitFollower(c, "a")
 	c.Run("exec", "a", "--", "touch", "/app/enter")
 	awaitStep(c, "inside")
@@ -83,26 +90,64 @@ func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > before.Epoch })
 }
 
+// stallNextTrial returns a cluster whose actor a has a new sandbox and a new file, and whose store does not answer.
+func stallNextTrial(t *testing.T) *localtest.Cluster {
+	t.Helper()
+	c := startUnrestorable(t, "0", "--lease=5s")
+	awaitNoTrialCopy(c)
+	// It runs the same programs, so that the store has those already.
+	c.Run("exec", "a", "--", "sh", "-c", `setsid -f unshare --map-root-user --uts python3 -c "$0" 0 </dev/null >/dev/null 2>&1`, strings.Replace(unrestorable, "before", "new", 1))
+	awaitStep(c, "new")
+	faultStores(c, "hang")
+	return c
+}
+
+// logged counts a text in the first worker's log.
+func logged(c *localtest.Cluster, text string) int {
+	log, _ := os.ReadFile(c.Node("worker-1").Log)
+	return strings.Count(string(log), text)
+}
+
+func faultStores(c *localtest.Cluster, action string) {
+	for i := range 3 {
+		c.Run("fault", action, fmt.Sprint("store-", i+1))
+	}
+}
+
 func TestAWorkersDeathInATrialLeavesOnlyTheActor(t *testing.T) {
 	t.Parallel()
-	c := startUnrestorable(t, "blocks", "0", "--lease=5s")
-	before := c.Inspect("a")
-	c.Run("exec", "a", "--", "touch", "/app/enter")
-	awaitStep(c, "inside")
-	awaitTrialCopies(c, "", 0)
+	c := stallNextTrial(t)
 	checkpoint := c.Command(t.Context(), "checkpoint", "a")
 	must(t, checkpoint.Start())
-	awaitTrialCopies(c, "run/socket", 1)
-	awaitStep(c, "inside") // It runs meanwhile.
-	must(t, checkpoint.Process.Kill())
-	_ = checkpoint.Wait()
+	c.Eventually(func() error {
+		if copies, _ := filepath.Glob(trialCopies(c, "run")); len(copies) == 0 && logged(c, "could not be tried") == 0 {
+			return errors.New("no trial has begun")
+		}
+		return nil
+	})
+	_, _ = checkpoint.Process.Kill(), checkpoint.Wait()
 	c.Run("fault", "restart", "worker-1")
-	awaitTrialCopies(c, "", 0)
-	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "touch", "/app/leave"); return err })
-	awaitStep(c, "after")
-	if c.Checkpoint("a"); c.Inspect("a").Epoch != before.Epoch {
-		t.Errorf("it was %+v, and is %+v", before, c.Inspect("a"))
+	faultStores(c, "resume")
+	awaitStep(c, "new")
+	c.Checkpoint("a")
+	if awaitNoTrialCopy(c); c.Inspect("a").Epoch != 1 {
+		t.Errorf("it is %+v", c.Inspect("a"))
 	}
+}
+
+func TestANoticeEndsATrial(t *testing.T) {
+	t.Parallel()
+	c := stallNextTrial(t)
+	must(t, unix.Kill(c.Node("worker-1").Pid, unix.SIGUSR1))
+	c.Eventually(func() error {
+		if logged(c, "must leave at once") == 0 {
+			return errors.New("no trial has been cut short")
+		}
+		return nil
+	})
+	faultStores(c, "resume")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+	awaitStep(c, "new")
 }
 
 func TestOnlyNewKindsOfSandboxedWorkAreTried(t *testing.T) {
@@ -119,9 +164,7 @@ func TestOnlyNewKindsOfSandboxedWorkAreTried(t *testing.T) {
 		c.Checkpoint("plain")
 		c.Checkpoint("a")
 	}
-	log, err := os.ReadFile(c.Node("worker-1").Log)
-	must(t, err)
-	trials := func(name string) int { return strings.Count(string(log), `"tried a restore" actor=`+name+" ") }
+	trials := func(name string) int { return logged(c, `"tried a restore" actor=`+name+" ") }
 	if t.Log(trials("a"), "trials"); trials("plain") > 0 || trials("a") == 0 || trials("a") > cuts*3/4 {
 		t.Errorf("of %d cuts, %d were tried in a sandbox and %d without", cuts, trials("a"), trials("plain"))
 	}

@@ -90,6 +90,8 @@ func (in *hollow) Now() actor.Moment { return 0 }
 
 func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
 
+func (in *hollow) Hurry() {}
+
 func (in *hollow) Settle(context.Context) {}
 
 func (in *hollow) Activity() (actor.Activity, error) { return actor.Activity{}, nil }

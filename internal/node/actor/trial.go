@@ -23,6 +23,8 @@ const (
 	retrialAfter = 500 * time.Millisecond
 	// Trials that prove nothing new take at most one part in trialShare of an instance's time.
 	trialShare = 10
+	// refusalRest is the longest that a refusal stands for routine cuts without a trial.
+	refusalRest = 5 * time.Second
 )
 
 // errMistrial marks a failure of a trial that is the host's or the store's, and so says nothing of the cut.
@@ -91,6 +93,9 @@ func (t *trials) judge(ctx context.Context, traits shape.Shape, req request, try
 		t.refusal, t.suspects = &life.CaptureError{Err: tracee.Unsupported("a state whose restore fails: %v", err)}, untried
 	} else if !suspect {
 		t.refusal = nil
+	}
+	if t.refusal != nil {
+		t.restUntil = time.Now().Add(min(time.Until(t.restUntil), refusalRest))
 	}
 	return t.refusal
 }

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -30,16 +31,31 @@ const (
 	trialPrefix = "trial-"
 	// A worker begins trialWidth trials at once. One that takes over trialTurn keeps no other waiting, and after trialPatience it ends.
 	trialWidth, trialTurn, trialPatience = 4, 2 * time.Second, 20 * time.Second
+	// hastyPatience is what a trial has left after [Instance.Hurry].
+	hastyPatience = time.Second
 )
 
-// shortages are the errors by which a host says that it has no more of something.
-var shortages = []error{unix.ENOMEM, unix.ENFILE, unix.EMFILE, unix.ENOBUFS}
+// Hurry says that the instance is about to lose its host. From now on it is better saved untried than late.
+func (in *Instance) Hurry() { in.hurry() }
+
+// limitTrial returns a context that ends with a [errMistrial] soon after a Hurry.
+func (in *saver) limitTrial(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(in.hurried, func() {
+		if timers.Sleep(ctx, hastyPatience) == nil {
+			cancel(fmt.Errorf("%w: the actor must leave at once", errMistrial))
+		}
+	})
+	return ctx, func() { stop(); cancel(nil) }
+}
 
 // tryRestore returns why c cannot be restored, or an [errMistrial]. The copy is taken apart in the background, and reads no more of c by then.
 func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) error {
 	h := in.host
-	if err := h.trying.Acquire(ctx, 1); err != nil {
-		return err
+	ctx, unlimit := in.limitTrial(ctx)
+	defer unlimit()
+	if h.trying.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
 	}
 	release := sync.OnceFunc(func() { h.trying.Release(1) })
 	defer release()
@@ -65,7 +81,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) 
 
 	verdict := make(chan error, 1)
 	in.running.Go(func() {
-		verdict <- trial.rebuildOnTrial(ctx, c.State, watchedSource{pages, trial.cancel}, writer.Head().FirstName)
+		verdict <- trial.rebuildOnTrial(ctx, c.State, trialSource{pages, trial.cancel}, writer.Head().FirstName)
 		trial.End(life.ErrUnused)
 	})
 	select {
@@ -98,7 +114,7 @@ func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages page
 		return fmt.Errorf("it takes more memory than the actor's limit: %w", err)
 	}
 	slow := obstacle.In(err) && !errors.Is(err, hostproc.ErrGone)
-	if slow || errors.Is(err, errHostFile) || slices.ContainsFunc(shortages, func(e error) bool { return errors.Is(err, e) }) {
+	if slow || errors.Is(err, errHostFile) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
 		return fmt.Errorf("%w: %w", errMistrial, err)
 	}
 	return err
@@ -142,16 +158,28 @@ func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages page.
 	return in.listen()
 }
 
-// A watchedSource tells of each failure to read its pages, which a volume would wait out and a restore would take for its own.
-type watchedSource struct {
+// A trialSource has the pages of a cut, with zeros for those of shared memory and of tmpfs files. A restore only copies these.
+type trialSource struct {
 	page.Source
 	failed func(error)
 }
 
-func (s watchedSource) Space(name string) page.Space {
-	return watchedSpace{s.Source.Space(name), s.failed}
+func (s trialSource) Space(name string) page.Space {
+	space := s.Source.Space(name)
+	if strings.HasPrefix(name, "shm/") || strings.HasPrefix(name, "tmpfs/") {
+		return page.NewOverlay(nil, []page.Change{{Space: name, Reset: true, Written: space.Present(), Data: zeros{}}}).Space(name)
+	}
+	return watchedSpace{space, s.failed}
 }
 
+type zeros struct{}
+
+func (zeros) ReadAt(p []byte, _ int64) (int, error) {
+	clear(p)
+	return len(p), nil
+}
+
+// A watchedSpace tells of each failure to read its pages, which a volume would wait out and a restore would take for its own.
 type watchedSpace struct {
 	page.Space
 	failed func(error)

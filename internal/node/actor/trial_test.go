@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/shape"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -35,7 +36,7 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 		"after an outage":   {{shape: small, trials: []error{mistrial}, unsaved: true}, {shape: small, trials: fails, refused: true}},
 		"a refusal stands": {
 			{shape: small, trials: fails, refused: true}, {shape: other, req: routine, refused: true}, {shape: small, trials: []error{mistrial}, refused: true},
-			{shape: small, req: routine, after: time.Minute, trials: passes},
+			{shape: small, req: routine, after: refusalRest, trials: passes},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,5 +60,19 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestATrialFetchesNoSharedMemory(t *testing.T) {
+	pages := page.Ranges{{Start: page.Size, End: 3 * page.Size}}
+	unreadable := page.NewOverlay(nil, []page.Change{{Space: "tmpfs/a", Reset: true, Written: pages}, {Space: "mem/a", Reset: true, Written: pages}})
+	unreadable.Close()
+	var failure error
+	source, content := trialSource{unreadable, func(err error) { failure = err }}, make([]byte, 4*page.Size)
+	if shared := source.Space("tmpfs/a"); shared.Read(t.Context(), content, 0) != nil || shared.Present().Len() != pages.Len() {
+		t.Errorf("shared memory has the pages %v, and the failure %v", shared.Present(), failure)
+	}
+	if err := source.Space("mem/a").Read(t.Context(), content, 0); err == nil || failure == nil {
+		t.Errorf("a failed read gives %v, and is told as %v", err, failure)
 	}
 }

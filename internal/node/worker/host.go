@@ -59,6 +59,7 @@ type Instance interface {
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
 	Settle(ctx context.Context)
+	Hurry()
 	Activity() (actor.Activity, error)
 	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)

@@ -1,7 +1,6 @@
 """Reaches a state in a sandbox that no restore can make, once /app/enter exists, and leaves it once /app/leave does.
 
-It fills a socket's queue and then lowers the limit on that. With "fails" the restore's refill
-gets an error, and with "blocks" it waits for ever. A second argument is the MiB that it keeps rewriting.
+It fills a socket's queue and then lowers the limit on that. Its argument is the MiB that it keeps rewriting.
 """
 
 import os
@@ -10,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-memory = bytearray(int(sys.argv[2]) << 20)
+memory = bytearray(int(sys.argv[1]) << 20)
 
 
 def reach(step: str, following: str) -> None:
@@ -21,13 +20,10 @@ def reach(step: str, following: str) -> None:
 
 
 def overfill() -> list[socket.socket]:
-    fails = sys.argv[1] == "fails"
-    limit = Path("/proc/sys/net", "unix/max_dgram_qlen" if fails else "core/somaxconn")
+    limit = Path("/proc/sys/net/unix/max_dgram_qlen")
     limit.write_text("100")
-    server, *clients = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM if fails else socket.SOCK_STREAM) for _ in range(9))
+    server, *clients = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(9))
     server.bind("\0queue")
-    if not fails:
-        server.listen(100)
     for client in clients:
         client.connect("\0queue")
         client.send(b"x")
