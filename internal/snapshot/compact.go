@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +49,7 @@ func (w *Writer) Wasteful() bool {
 	w.mu.Lock()
 	base, free := w.base, w.compaction == nil && w.tip == nil
 	w.mu.Unlock()
-	return free && len(base.victims(w.short.Load())) > 0
+	return free && len(w.victims(base)) > 0
 }
 
 // Compacted reports whether a compaction waits for the next generation.
@@ -63,11 +64,11 @@ func (w *Writer) readyCompaction() *compaction {
 	return w.compaction
 }
 
-// Compact stores again the live pages of packs that are mostly dead or too many, and returns
+// Compact stores again the live pages of packs that are mostly dead, too many or from before the actor had keys, and returns
 // the bytes that it uploaded. It runs beside Upload and Commit, and delays neither.
 func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	w.mu.Lock()
-	base, c := w.base, &compaction{victims: w.base.victims(w.short.Load())}
+	base, c := w.base, &compaction{victims: w.victims(w.base)}
 	if w.compaction != nil || len(c.victims) == 0 {
 		w.mu.Unlock()
 		return 0, nil
@@ -124,6 +125,42 @@ func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / 
 
 // byGain sorts first the packs that gain most.
 func byGain(a, b pack) int { return cmp.Or(cmp.Compare(b.gain(), a.gain()), cmp.Compare(a.key, b.key)) }
+
+// plainPacks returns those of an actor's own packs in which g has pages or layers that are not encrypted.
+// An ancestor's are left out: each of its forks would store all of them again.
+func (g *baseline) plainPacks(id string) []string {
+	plain := map[string]bool{}
+	note := func(ref format.Ref) {
+		if ref.KeyID == format.NoKey {
+			plain[ref.Key] = true
+		}
+	}
+	for _, l := range g.layers {
+		note(l.Ref)
+	}
+	for _, s := range g.index {
+		for _, e := range s {
+			note(e.Frame.Ref)
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(plain)), func(key string) bool { return !strings.HasPrefix(key, format.DataPrefix(id)) })
+}
+
+// victims returns those of [baseline.victims], or else the next plain packs. Those free no room, so they wait while the store is short of it.
+func (w *Writer) victims(g *baseline) map[string]bool {
+	short := w.short.Load()
+	victims := g.victims(short)
+	if len(victims) > 0 || len(w.plain) == 0 || short {
+		return victims
+	}
+	live, room := g.live(), int64(maxMove)
+	for _, key := range w.plain {
+		if room > 0 && live[key] > 0 {
+			victims[key], room = true, room-live[key]
+		}
+	}
+	return victims
+}
 
 // victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.

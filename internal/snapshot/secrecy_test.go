@@ -116,3 +116,25 @@ func TestAWriterWithoutTheKeysWritesNothing(t *testing.T) {
 		t.Errorf("a new command gives %v", err)
 	}
 }
+
+func TestCompactionEncryptsWhatWasStoredBeforeTheFirstKey(t *testing.T) {
+	p, control := encryptedPair(t)
+	for range 4 {
+		_, err := p.Compact(bg)
+		must(t, err)
+		p.save(t)
+	}
+	h, err := control.Heads.Get(bg, "a")
+	must(t, errors.Join(err, differs(reading(control, h), h.Latest().Manifest, p.now)))
+	g, err := control.Heads.Open(bg, h, h.Latest())
+	must(t, err)
+	for key := range g.Manifest.Packs {
+		data, _, err := p.store.Get(bg, key)
+		if must(t, err); bytes.Contains(data, content(2)[:16]) {
+			t.Errorf("the newest generation needs %s, which has plain text", key)
+		}
+	}
+	if p.Wasteful() {
+		t.Error("compaction has no end")
+	}
+}

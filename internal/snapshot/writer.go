@@ -20,6 +20,9 @@ import (
 // A Writer commits the generations of one instance of an actor. Upload, Spool, Commit and Audit
 // take turns on one goroutine; its other methods may run beside them.
 type Writer struct {
+	// plain has the packs from before the actor had keys, which compaction is to empty. It never changes.
+	plain []string
+
 	// Stalled, if set before the first call, hears why a swap has not resolved yet.
 	Stalled func(error)
 	// Meter, if set before the first call, gives the reading that each commit puts in the head.
@@ -101,7 +104,11 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	name := format.NewID()[:12]
 	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, name)
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger,
+	var plain []string
+	if h.Ring != nil {
+		plain = base.plainPacks(h.ID)
+	}
+	return &Writer{repo: r, id: h.ID, plain: plain, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger,
 		retention: retention{agreed: wallclock.Agreed}}, g, nil
 }
 
