@@ -9,6 +9,8 @@ Found by a model as tester, after [the last fix](a-tight-worker-disk-rolls-actor
 
 **Tests.** `TestWhatAVolumeSetsAsideCountsAgainstItAlone`, `TestAVolumeThatFillsWhatItSetAsideLeavesRoomOnTheHostsDisk` and `TestARestoreNeedsRoomForJustTheBlocksThatItsActorWrote`. The last replaces a test of the old formula.
 
+**What went wrong.** The guard first counted the blocks that were written, and not those freed. Another model showed that it ended a small actor which kept replacing one file. It now goes by what the block file holds: `TestAVolumeThatFreesWhatItWritesHasNoOverdraft`.
+
 **Cost.** Each cut adds up the extents of its volume, after the pause.
 
 **Left.** A volume that gets no room for 20 s fails, and its actor goes back to its last generation. Waiting for ever was only reasoned about: a cut needs a flush, so that actor could be neither saved nor moved, and would be stuck beside workers that have room.

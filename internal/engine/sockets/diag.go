@@ -99,6 +99,9 @@ func (c *capture) dumpUnix() (map[uint64]*unixEntry, error) {
 	request[0] = unix.AF_UNIX
 	native.PutUint32(request[4:], ^uint32(0))
 	native.PutUint32(request[12:], showPeer|showWaiting|showQueues)
+	// A dump has room for a page at a time until some reply has been read into a larger buffer, and ends in silence at
+	// a listener whose clients do not fit. This lookup of no socket gets an error for a reply.
+	_, _ = c.diag.query(request, 0)
 	replies, err := c.diag.query(request, unix.NLM_F_DUMP)
 	table := make(map[uint64]*unixEntry, len(replies))
 	for _, m := range replies {

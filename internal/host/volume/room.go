@@ -1,10 +1,12 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -75,12 +77,20 @@ func (c *control) makeRoom(r page.Range) error {
 		}
 	}
 	if !c.changes.under(room.NoOverdraft) {
-		c.overdraft.Store(0)
+		c.leastHeld.Store(0)
 		return nil
 	}
 	n := int64(c.disk.unstored(r))
-	if n > 0 && c.overdraft.Add(n) > room.Of(c.dir).Free {
-		c.overdraft.Add(-n)
+	if n == 0 {
+		return nil
+	}
+	var blocks unix.Stat_t
+	if err := unix.Stat(filepath.Join(c.dir, blocksFile), &blocks); err != nil {
+		return err
+	}
+	held := blocks.Blocks * 512
+	least := min(cmp.Or(c.leastHeld.Load(), held), held)
+	if c.leastHeld.Store(least); held+n-least > room.Of(c.dir).Free {
 		return fmt.Errorf("the worker's disk is nearly full, and this volume kept growing: %w", unix.ENOSPC)
 	}
 	return nil

@@ -64,9 +64,7 @@ func TestAnImageIsReadWithoutRoomForItsBlocks(t *testing.T) {
 
 func TestAVolumeOutlastsAMomentOfAFullHostDisk(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	check(t, devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=32m") }))
-	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	dir := smallHostDisk(t)
 	v := openVolume(t, Config{ID: rand.Text(), Dir: dir, Size: smallSize})
 	other := filepath.Join(dir, "other")
 	check(t, os.WriteFile(other, make([]byte, 20<<20), 0o600))
@@ -81,9 +79,7 @@ func TestAVolumeOutlastsAMomentOfAFullHostDisk(t *testing.T) {
 func TestAVolumeThatFillsWhatItSetAsideLeavesRoomOnTheHostsDisk(t *testing.T) {
 	t.Parallel()
 	const size = 40 << 20
-	dir := t.TempDir()
-	check(t, devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=32m") }))
-	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	dir := smallHostDisk(t)
 	v := openVolume(t, Config{ID: rand.Text(), Dir: dir, Size: smallSize})
 	f, err := os.Create(filepath.Join(v.Path(), "a"))
 	check(t, err, unix.Fallocate(int(f.Fd()), 0, 0, size))
@@ -95,4 +91,23 @@ func TestAVolumeThatFillsWhatItSetAsideLeavesRoomOnTheHostsDisk(t *testing.T) {
 	if free := room.Of(dir).Free; free < 8<<20 {
 		t.Errorf("it has left %d bytes", free)
 	}
+}
+
+func TestAVolumeThatFreesWhatItWritesHasNoOverdraft(t *testing.T) {
+	t.Parallel()
+	dir := smallHostDisk(t)
+	v := openVolume(t, Config{ID: rand.Text(), Dir: dir, Size: smallSize})
+	v.SetPressure(room.NoOverdraft)
+	for range 12 {
+		writeRandom(t, v, "a", 4<<20)
+		check(t, v.flush(t.Context()), os.Remove(filepath.Join(v.Path(), "a")), v.flush(t.Context()), v.Trim(t.Context()))
+	}
+}
+
+// smallHostDisk returns a directory that has room for 32 MiB.
+func smallHostDisk(t *testing.T) string {
+	dir := t.TempDir()
+	check(t, devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=32m") }))
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return dir
 }

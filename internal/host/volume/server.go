@@ -131,8 +131,8 @@ type control struct {
 	load      func()
 	counterFD int
 	dir       string
-	// overdraft is by how much writes have grown the volume under [room.NoOverdraft].
-	overdraft atomic.Int64
+	// leastHeld is the least that the volume has had of the disk under [room.NoOverdraft], or 0.
+	leastHeld atomic.Int64
 
 	mu       sync.Mutex // guards what follows
 	current  *wire

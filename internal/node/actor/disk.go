@@ -129,7 +129,7 @@ func (h *Host) limitVolumes() (spare int64) {
 		}
 		in.updateStatus(func(s *Status) { s.Disk = volumes[i].Held + volumes[i].Owed })
 		in.diskLeft.Store(&more[i])
-		in.limitVolume(usages[i], more[i])
+		in.limitVolume(usages[i], more[i], pressure)
 	}
 	mirrors, mirrored := h.mirrors()
 	if h.disk.mirrored.Store(mirrored); spare < d.Floor() && mirrored > 0 {
@@ -153,7 +153,7 @@ func (in *parts) diskRoom() int64 {
 }
 
 // limitVolume lets the actor's files grow by more bytes.
-func (in *parts) limitVolume(u volume.Usage, more int64) {
+func (in *parts) limitVolume(u volume.Usage, more int64, pressure room.Pressure) {
 	const little = 4 << 20
 	if float64(more) > fastest*longestLook.Seconds() {
 		more = u.Unused // So it sees all its disk.
@@ -163,7 +163,7 @@ func (in *parts) limitVolume(u volume.Usage, more int64) {
 	if !in.short.Swap(short) && short {
 		in.event("disk", shortOfDisk)
 	}
-	if short && u.Held > u.Used+little { // It has removed files, and may not be cut for long.
+	if (short || pressure >= room.NoOverdraft) && u.Held > u.Used+little { // It has removed files, and may not be cut for long.
 		ctx, cancel := context.WithTimeout(in.ctx, 50*time.Millisecond)
 		defer cancel()
 		_ = in.volume.Trim(ctx)

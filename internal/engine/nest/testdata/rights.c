@@ -66,6 +66,15 @@ static void left_semaphore(void) {
 	CHECK(semctl(set, 0, GETVAL) == 0);
 }
 
+static void gone_clients(void) {
+	const struct sockaddr_un address = {AF_UNIX, "\0busy"};
+	int server = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), client;
+	CHECK(!bind(server, (void *)&address, sizeof address) && !listen(server, 2000));
+	for (int i = 0; i < 2000; i++) CHECK(!connect(client = socket(AF_UNIX, SOCK_STREAM, 0), (void *)&address, sizeof address) && !close(client));
+	checkpoint();
+	for (int i = 0; i < 2000; i++) CHECK(!close(accept(server, NULL, NULL)));
+}
+
 static void low_limits(void) {
 	const struct sockaddr_un address = {AF_UNIX, "\0low"};
 	enter(0, CLONE_NEWNET);
@@ -262,7 +271,7 @@ static void idle_policy(void) {
 
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
-		{"own_ioctl", own_ioctl}, {"left_semaphore", left_semaphore}, {"low_limits", low_limits},
+		{"own_ioctl", own_ioctl}, {"left_semaphore", left_semaphore}, {"low_limits", low_limits}, {"gone_clients", gone_clients},
 		{"read_only", read_only}, {"own_terminal", own_terminal}, {"ipc", ipc}, {"lease", lease}, {"client", client}, {"closed_root", closed_root},
 		{"loopback_down", loopback_down}, {"long_queue", long_queue}, {"rule_on_socket", rule_on_socket}, {"queues", queues}, {"orphan", orphan},
 		{"nested_orphan", nested_orphan}, {"owners", owners}, {"late_listener", late_listener}, {"idle_policy", idle_policy},
