@@ -123,7 +123,10 @@ func TestAMadeUpFileIsRefusedAlthoughItIsSigned(t *testing.T) {
 		index           format.StoredLayer
 	}
 	for want, spoil := range map[string]func(*parts){
-		"":                   func(p *parts) { p.index.Packs[0] = "data/stranger/1-w-1" },
+		"": func(p *parts) {
+			p.index.Packs[0] = "data/stranger/1-w-1"
+			p.header.Afresh, p.header.Footprint.Memory, p.header.Needs = true, 1<<20, []byte("{}")
+		},
 		"newer release":      func(p *parts) { p.header.Version++ },
 		"out of range":       func(p *parts) { p.header.Spec.Memory = 1 << 60 },
 		"makes no sense":     func(p *parts) { p.header.Spec.Image, p.header.Image.ID = "x", "../@stranger/image" },
@@ -151,6 +154,8 @@ func TestAMadeUpFileIsRefusedAlthoughItIsSigned(t *testing.T) {
 			}
 		case h.Spec.Shared || format.OwnerOf(must(repo.Heads.Open(bg, must(h, err), h.Latest())).Index["m"][0].Frame.Key) != "b":
 			t.Error("the actor is shared, or reads a stranger's pack")
+		case h.Needs != nil || h.Footprint.Memory != 0:
+			t.Error("a generation without processes has the needs of those before its restart")
 		}
 	}
 }
