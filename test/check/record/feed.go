@@ -58,12 +58,16 @@ func (r *Recorder) rereadFeed(ctx context.Context) {
 		defer e.end()
 		e.name = "the feed"
 		e.try("read", func(ctx context.Context) error {
-			n := 0
+			n, cursor, leaps := 0, uint64(0), int64(0)
 			for record, err := range r.api.Feed(ctx, "", 0, false) {
+				last := cursor
+				if cursor = record.GetCursor(); cursor != last+1 {
+					leaps++
+				}
 				switch n++; {
 				case err != nil:
 					return err
-				case record.Cursor != uint64(n):
+				case cursor <= last || leaps > r.recoveries.Load():
 					e.wrong("record %d has the cursor %d", n, record.Cursor)
 					return nil
 				case n > len(known):

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,9 @@ type Recorder struct {
 
 	mu sync.Mutex // guards h, and what the actors point to in it
 	h  *history.History
+
+	// recoveries counts those of the store that have begun.
+	recoveries atomic.Int64
 }
 
 // Run starts the actors, records while source runs, and removes them again. It
@@ -188,6 +192,9 @@ func (r *Recorder) note(start time.Duration, change func(history.Span)) {
 
 // Fault notes that a fault is about to begin. Call end once it has been undone.
 func (r *Recorder) Fault(f history.Fault) (end func()) {
+	if f.Kind == history.Recover {
+		r.recoveries.Add(1)
+	}
 	start := r.Now()
 	return func() { r.note(start, func(s history.Span) { f.Span = s; r.h.Faults = append(r.h.Faults, f) }) }
 }
