@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/test/manual"
 )
 
@@ -64,7 +63,7 @@ func ride(t *testing.T, u *user, program string) (progress, finish func()) {
 
 func TestInputArrivesOnceThroughRestartsAndMoves(t *testing.T) {
 	t.Parallel()
-	u := newUser(t, localtest.RoomyLease, "--workers=2")
+	u := newUser(t, "--workers=2")
 	u.Run("node", "drain", "worker-2")
 	progress, finish := ride(t, u, "input")
 	for _, step := range []string{"fault restart worker-1", "node uncordon worker-2", "node drain worker-1", "fault restart controller-1", "fault restart worker-2"} {

@@ -232,7 +232,7 @@ func (s *sender) upload(ctx context.Context, j job) ([]byte, error) {
 
 func TestEachClientsTransfersAreExactOrFail(t *testing.T) {
 	t.Parallel()
-	u := newUser(t, localtest.RoomyLease, "--workers=2")
+	u := newUser(t, "--workers=2")
 	api := u.tenant.Client()
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

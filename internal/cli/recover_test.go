@@ -368,7 +368,6 @@ func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	}
 	began := time.Now()
 	c.Run("fault", "restart", "worker-1")
-	c.Run("exec", "a", "--", "sync")
 	away := time.Since(began)
 	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
 	if now := c.Inspect("a"); now.Epoch != h.Epoch && now.Node != "worker-1" && away > time.Second {

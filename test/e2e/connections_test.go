@@ -279,7 +279,7 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 	for name, flags := range map[string][]string{"direct": nil, "egress and durable replies": {"--durable-replies"}} {
 		t.Run(name, func(t *testing.T) {
 			direct := flags == nil
-			c := localtest.Start(t, localtest.RoomyLease, fmt.Sprint("--direct=", direct))
+			c := localtest.Start(t, fmt.Sprint("--direct=", direct))
 			outbound, inbound := newCrowd(t), newCrowd(t)
 			outbound.talkOn("outbound", runEchoer(t, c, 5, flags...))
 			inbound.talkInbound(c.Inspect("a").URLs, 50)
@@ -440,7 +440,7 @@ print(*(errno.errorcode[socket.socket().connect_ex(to)] for to in [("far.example
 }
 
 func TestWithoutAnEgressNodeThatAnswersAnActorConnectsDirectly(t *testing.T) {
-	c := localtest.Start(t, localtest.RoomyLease, "--workers=2")
+	c := localtest.Start(t, "--workers=2")
 	path := config.BundlePath(c.Dir, "worker-1")
 	bundle, err := config.Load(path)
 	must(t, err)

@@ -37,7 +37,7 @@ attempt("udp", lambda: exchange(socket.SOCK_DGRAM))
 
 func TestOutboundRulesFollowTheActor(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localtest.RoomyLease, "--workers", "2")
+	c := localtest.Start(t, "--workers", "2")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
 	far := networktest.Public.String()
 	url := runCounter(c, "none", "--node", "worker-1", "--outbound", "none")

@@ -133,7 +133,7 @@ func runConverser(t *testing.T, c *localtest.Cluster, all ...*conversation) (awa
 
 func TestDurableConnectionsOutliveEveryFailover(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localtest.RoomyLease, "--workers=2")
+	c := localtest.Start(t, "--workers=2")
 	var all []*conversation
 	for _, port := range []int{7000, 8000} { // The short ones are nearly always closed, with their last bytes unsent.
 		all = append(all, &conversation{port: port, turns: 1 << 30, size: 1000}, &conversation{port: port + 1, turns: 1, size: 1000},

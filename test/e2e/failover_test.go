@@ -94,7 +94,7 @@ func TestADrainedHostCanLoseItsPowerAtOnce(t *testing.T) {
 
 func TestActorsOutliveTheirWorkerTheirStoreAndTheCluster(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localtest.RoomyLease, "--workers", "2")
+	c := localtest.Start(t, "--workers", "2")
 	a := startAgent(t, c, "c", "worker-1", 200*time.Millisecond)
 	for range 3 {
 		before := c.Checkpoint(a.Name)

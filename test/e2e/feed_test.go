@@ -51,7 +51,7 @@ for _ in range(100):
     s.sendall(b"x" * 1000)
     s.recv(1000, socket.MSG_WAITALL)
 while time.process_time() < 0.3: pass`
-	c := localtest.Start(t, localtest.RoomyLease, "--workers", "2")
+	c := localtest.Start(t, "--workers", "2")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
 	acme, rounds := c.Tenant("acme"), 0
 	then := func(c *localtest.Cluster, args ...string) {

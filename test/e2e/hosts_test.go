@@ -19,7 +19,7 @@ print("connected", flush=True)
 try: s.recv(1)
 except OSError: print("reset", flush=True)
 time.sleep(1e6)`
-	c := localtest.Start(t, localtest.RoomyLease, "--workers", "2")
+	c := localtest.Start(t, "--workers", "2")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
 	// The name that reach looks up is never allowed, so it connects to an address that it was given earlier or not at all.
 	want := map[string]string{"plain": "", "durable": ""}

@@ -361,7 +361,7 @@ http.server.ThreadingHTTPServer(("", 8000), Mirror).serve_forever()`
 
 func TestEachTransferIsExactOrFails(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localtest.RoomyLease, "--workers=2")
+	c := localtest.Start(t, "--workers=2")
 	tenant := c.Tenant("acme")
 	tenant.Run("run", "--name", "a", "--port", "8000", "--", "python3", "-c", mirror)
 	ctx, stop := context.WithCancel(t.Context())

@@ -119,7 +119,7 @@ func killHost(c *localtest.Cluster) {
 
 func TestAReplyOutlivesItsReadersHost(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localtest.RoomyLease, "--workers=2")
+	c := localtest.Start(t, "--workers=2")
 	lasting := []string{"reads", "half-closed", "stalled"}
 	replies := runModelClient(t, c, append(lasting, "finishes", "speaks")...)
 	for _, r := range replies {

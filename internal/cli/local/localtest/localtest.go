@@ -28,9 +28,6 @@ import (
 // Patience bounds each command and each wait.
 const Patience = 3 * time.Minute
 
-// RoomyLease is the flag for a cluster whose crashed worker must be back before its actors fail over, also on a machine that stalls.
-const RoomyLease = "--lease=5s"
-
 // A Cluster is a directory and the stet binary. Goroutines may share it, but
 // only the test's own may call methods that fail the test.
 type Cluster struct {
