@@ -6,8 +6,12 @@
 package fair
 
 import (
+	"context"
 	"net"
 	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // An Owner holds places. Name is unique among all tenants.
@@ -37,6 +41,18 @@ func (p *Places) TryFor(o Owner) (free func()) {
 		return nil
 	}
 	return p.takeLocked(o)
+}
+
+// Await is like TryFor, but waits for a place until ctx ends.
+func (p *Places) Await(ctx context.Context, o Owner) (free func(), _ error) {
+	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		if free = p.TryFor(o); free != nil {
+			return free, nil
+		}
+		if err := timers.Sleep(ctx, pause); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // Take is like TryFor, for something that exists already and cannot be refused.

@@ -11,7 +11,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/caller"
@@ -48,8 +47,7 @@ const callerHeader, tokenHeader = "Stet-Caller", "Stet-Caller-Token"
 type voucherKey struct{}
 
 // identify finds out who calls, by token or else by certificate, before h serves them.
-func (s *Link) identify(h http.Handler) http.Handler {
-	tenants := crowdFor(fair.Memory())
+func (s *Link) identify(h http.Handler, tenants *crowd) http.Handler {
 	tokens := &tokensInUse{check: func(ctx context.Context, authorization string) error {
 		_, _, err := s.authenticate(ctx, authorization)
 		return err

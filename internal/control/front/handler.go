@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/caller"
@@ -76,7 +77,7 @@ func Handler(c Config) http.Handler {
 	allow(peer.ReachPath, c.Reach, pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, c.Rejoin, HandlerOptions), pki.Controller)
 	c.Link.monitor(mux, leader)
-	return admitJoiners(c.JoinSecret, request.Track(c.Link.identify(mux)))
+	return admitJoiners(c.JoinSecret, request.Track(c.Link.identify(mux, crowdFor(fair.Memory()))))
 }
 
 // toLeader serves a call if this controller leads, and otherwise passes it on, once.

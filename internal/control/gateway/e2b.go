@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -22,8 +23,8 @@ import (
 )
 
 const (
-	// maxOpening bounds the questions about sandboxes' ports that are under way, since anyone can cause one.
-	maxOpening = 64
+	// maxOpening bounds the questions about sandboxes' ports that are under way, since anyone can cause one. Tenants share them.
+	maxOpening = 128
 	// maxSandboxPorts bounds the answers that are remembered.
 	maxSandboxPorts = 1 << 18
 )
@@ -41,7 +42,7 @@ type e2bHosts struct {
 	*gateway
 	next     http.Handler
 	unframed tunnel.Unframed
-	asking   chan struct{}
+	asking   fair.Places
 
 	portsMu sync.Mutex
 	ports   map[string]wire.Port // By label. The routes of a leader of version 5 have no hashes.
@@ -155,12 +156,12 @@ func (e *e2bHosts) open(w http.ResponseWriter, r *http.Request, label string) (t
 func (e *e2bHosts) ask(ctx context.Context, label string) (status int, answer []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	select {
-	case e.asking <- struct{}{}:
-		defer func() { <-e.asking }()
-	case <-ctx.Done():
-		return 0, nil, ctx.Err()
+	_, id, _ := address.ParseSandboxLabel(label)
+	free, err := e.asking.Await(ctx, e.owner(id.Actor))
+	if err != nil {
+		return 0, nil, err
 	}
+	defer free()
 	err = retry.Do(ctx, 10*time.Millisecond, time.Second, func() error {
 		req, err := http.NewRequestWithContext(ctx, http.MethodPost, rpc.ControllersURL+address.Path+address.PortPath+label, nil)
 		if err != nil {

@@ -4,9 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/wire"
 )
@@ -46,5 +50,33 @@ func TestARequestThatMeetsAPauseResumesItsSandbox(t *testing.T) {
 	resume := func(context.Context) bool { leave(); return true }
 	if err := g.hold(context.WithValue(ctx, resumeKey{}, resume), wire.Port{Actor: "a", Number: 80, Secret: "token"}, nil); ctx.Err() == nil {
 		t.Errorf("it ended with %v, and asked for no resumption", err)
+	}
+}
+
+func TestOneTenantsSlowSandboxesLeaveOthersAPlaceToAsk(t *testing.T) {
+	id := address.SandboxID{Name: "sbx" + strings.Repeat("a", address.NameDigits), Actor: strings.Repeat("1", 20)}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity, err := authority.Issue(pki.Controller, "c", "127.0.0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.TLS, server.EnableHTTP2 = identity.PublicTLS(), true
+	server.StartTLS()
+	defer server.Close()
+	controllers, err := rpc.NewControllers(identity, []string{server.Listener.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer controllers.Close()
+	e := &e2bHosts{gateway: &gateway{controllers: controllers, routes: map[string]*route{id.Actor: {tenant: "other"}}}, asking: fair.Places{Total: maxOpening}}
+	for i := range 2 * maxOpening {
+		e.asking.TryFor(fair.Owner{Tenant: "greedy", Name: strconv.Itoa(i)})
+	}
+	if status, _, err := e.ask(t.Context(), "80-"+id.String()); status != http.StatusOK {
+		t.Errorf("another tenant got %d, %v", status, err)
 	}
 }

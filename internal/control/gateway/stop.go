@@ -36,7 +36,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 	}
 	resetClients := trackClients(server)
 	g.share(server, fair.OpenFiles())
-	server.Handler = &e2bHosts{gateway: g, next: server.Handler, asking: make(chan struct{}, maxOpening)}
+	server.Handler = &e2bHosts{gateway: g, next: server.Handler, asking: fair.Places{Total: maxOpening}}
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- rpc.ServeOn(server, clientListener{l}) }()

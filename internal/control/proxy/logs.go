@@ -9,7 +9,10 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -91,6 +94,23 @@ func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connec
 
 var errSuperseded = errors.New("the generation was collected while it was read")
 
+// maxOpening bounds the indexes that a controller reads at once. Each can take tens of megabytes.
+const maxOpening = 32
+
+// openSpace returns one space of an actor's newest generation, within its caller's share of those.
+func (s *Proxy) openSpace(ctx context.Context, head heads.Head, space string) (page.Space, error) {
+	free, err := s.opening.Await(ctx, fair.Lone(caller.Tenant(ctx)))
+	if err != nil {
+		return nil, err
+	}
+	defer free()
+	generation, err := s.config.Repo.Heads.Open(ctx, head, head.Latest())
+	if err != nil {
+		return nil, err
+	}
+	return generation.Space(space), nil
+}
+
 // replay passes on the records of a log in an actor's newest generation.
 func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, send func(*v1.Record) error) error {
 	brief, cancel := context.WithTimeout(ctx, request.StoreTimeout)
@@ -105,10 +125,10 @@ func (s *Proxy) replay(ctx context.Context, id, space string, after *v1.Cursor, 
 	if head.Latest().Template {
 		return nil
 	}
-	generation, err := s.config.Repo.Heads.Open(brief, head, head.Latest())
+	saved, err := s.openSpace(brief, head, space)
 	if err == nil {
 		err = wire.Log(func(_ bool, each func(outlog.Record) error) error {
-			return outlog.Replay(ctx, generation.Space(space), 0, each)
+			return outlog.Replay(ctx, saved, 0, each)
 		}).Send(space, after, wire.RolledBackSince(head.Losses, after.GetEpoch()), false, send)
 	}
 	if !packstore.Lost(err) {

@@ -8,6 +8,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -36,10 +37,14 @@ type Config struct {
 type Proxy struct {
 	config   Config
 	listings listings
+	// opening has a place for each call that reads the index of a saved generation.
+	opening fair.Places
 }
 
 // New returns a proxy.
-func New(config Config) *Proxy { return &Proxy{config: config} }
+func New(config Config) *Proxy {
+	return &Proxy{config: config, opening: fair.Places{Total: maxOpening}}
+}
 
 // Commands returns the CommandService.
 func (s *Proxy) Commands() api.CommandServiceHandler { return commands{s} }

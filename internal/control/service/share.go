@@ -10,7 +10,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/caller"
 )
 
@@ -34,13 +33,10 @@ func (s *shares) take(ctx context.Context) (free func(), _ error) {
 	}
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
-	for began, pause := time.Now(), time.Millisecond; time.Since(began) < patience; pause = min(2*pause, 100*time.Millisecond) {
-		if free = places.Try(caller.Tenant(ctx)); free != nil {
-			return free, nil
-		}
-		if err := timers.Sleep(ctx, pause); err != nil {
-			return nil, err
-		}
+	wait, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if free, err := places.Await(wait, fair.Lone(caller.Tenant(ctx))); err == nil || ctx.Err() != nil {
+		return free, err
 	}
 	return nil, rpc.Errorf(connect.CodeResourceExhausted, "too many %s are under way: wait for some to end", s.kind)
 }
