@@ -25,5 +25,8 @@
 | A forced drain and a notice lost work on a slow link | Each trial fetched the whole tmpfs, and held the commit for 20 s | Shared memory and tmpfs files are zeros in the copy, and such a stop leaves a trial 1 s: `TestATrialFetchesNoSharedMemory`, `TestANoticeEndsATrial` |
 | A failed trial passed its cut | `ENOBUFS` and `ENOMEM` were taken for the host's, though a sandbox's own limits give them too | They are failures |
 | No routine checkpoint for minutes after a blocking state had gone | The refusal stood for ten times its trials | It stands for 5 s |
+| A follower got no cut for 20 s of a store's outage | The trial waited for the store | It waits 3 s for such a cut: `TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent` |
+
+A trial also asked for spare room on the disk, of which there is none while any neighbour has filled its share. It now asks for what a cache does: `TestANeighbourThatHasFilledItsShareOfTheDiskStopsNoTrial`.
 
 **What it misses.** Another host's directories and kernel; limits that only the anonymous memory would reach, as the copy is hollow; a new combination of old traits, or a count that passes a limit without doubling; a state that is reached during a mistrial.

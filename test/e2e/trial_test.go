@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,7 +25,10 @@ func startUnrestorable(t *testing.T, hotMiB string, flags ...string) *localtest.
 	if err := engine.CanNest(); err != nil {
 		t.Skip(err)
 	}
-	c := localtest.Start(t, append(flags, "--workers=2")...)
+	c := localtest.New(t)
+	smallDisk(t, c)
+	resizeDisk(t, c, 2<<30)
+	c.Up(append(flags, "--workers=2")...)
 	run := []string{"run", "--name=a", "--node=worker-1"}
 	if hotMiB == "0" {
 		run = append(run, "--interval=0")
@@ -79,6 +83,20 @@ func TestACutThatCannotBeRestoredIsRefused(t *testing.T) {
 	awaitNoTrialCopy(c)
 }
 
+func TestANeighbourThatHasFilledItsShareOfTheDiskStopsNoTrial(t *testing.T) {
+	t.Parallel()
+	c := startUnrestorable(t, "0", "--lease=5s")
+	c.Run("run", "--name=large", "--node=worker-1", "--memory=2GiB", "--", "sh", "-c", "fallocate -l 1600M aside; sleep 600")
+	c.Await("large", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "nearly full") })
+	c.Run("exec", "a", "--", "touch", "/app/enter")
+	c.Eventually(func() error {
+		if _, err := c.Try("checkpoint", "a"); err == nil || !strings.Contains(err.Error(), "restore fails") {
+			return errors.Join(errors.New("its checkpoint is not refused"), err)
+		}
+		return nil
+	})
+}
+
 func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 	t.Parallel()
 	c := startUnrestorable(t, "12", "--bandwidth", starved)
@@ -86,8 +104,37 @@ func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 	c.Run("exec", "a", "--", "touch", "/app/enter")
 	awaitStep(c, "inside")
 	before := c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "restore fails") })
+	if logged(c, "the store is silent") > 0 {
+		t.Skip("the store has stalled, and the follower may then be sent an untried cut")
+	}
 	c.Run("fault", "wipe", before.Node)
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > before.Epoch })
+}
+
+func TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startUnrestorable(t, "12", "--bandwidth", starved, "--lease=5s")
+	awaitFollower(c, "a")
+	c.Eventually(func() error { // An outage that meets a commit stops all cuts.
+		faultStores(c, "hang")
+		defer faultStores(c, "resume")
+		c.Run("exec", "a", "--", "touch", "/app/enter")
+		for range 300 {
+			if time.Sleep(100 * time.Millisecond); logged(c, "the store is silent") > 0 {
+				return nil
+			}
+		}
+		return errors.New("no trial has given up on the store")
+	})
+}
+
+func awaitLogged(c *localtest.Cluster, text string) {
+	c.Eventually(func() error {
+		if logged(c, text) == 0 {
+			return fmt.Errorf("the worker has not logged %q", text)
+		}
+		return nil
+	})
 }
 
 // stallNextTrial returns a cluster whose actor a has a new sandbox and a new file, and whose store does not answer.
@@ -139,12 +186,7 @@ func TestANoticeEndsATrial(t *testing.T) {
 	t.Parallel()
 	c := stallNextTrial(t)
 	must(t, unix.Kill(c.Node("worker-1").Pid, unix.SIGUSR1))
-	c.Eventually(func() error {
-		if logged(c, "must leave at once") == 0 {
-			return errors.New("no trial has been cut short")
-		}
-		return nil
-	})
+	awaitLogged(c, "must leave at once")
 	faultStores(c, "resume")
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 	awaitStep(c, "new")

@@ -29,6 +29,10 @@ func smallDisk(t *testing.T, c *localtest.Cluster) {
 	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 }
 
+func resizeDisk(t *testing.T, c *localtest.Cluster, size int64) {
+	must(t, unix.Mount("", filepath.Join(c.Dir, "nodes", "worker-1"), "", unix.MS_REMOUNT, "size="+strconv.FormatInt(size, 10)))
+}
+
 func TestReadingSavedFilesLeavesTheWorkersDiskToActors(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
@@ -143,10 +147,7 @@ func TestARestoreNeedsRoomForJustTheBlocksThatItsActorWrote(t *testing.T) {
 	c := localtest.New(t)
 	smallDisk(t, c)
 	disk := filepath.Join(c.Dir, "nodes", "worker-1")
-	resize := func(size int64) {
-		must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size="+strconv.FormatInt(size, 10)))
-	}
-	resize(2 << 30)
+	resizeDisk(t, c, 2<<30)
 	c.Up("--workers", "1", "--lease", "5s")
 	archive := filepath.Join(t.TempDir(), "image.tar")
 	layer := append(imagetest.Programs(t, "fallocate"), imagetest.File("read", strings.Repeat("a", 20<<20)), imagetest.File("replaced", strings.Repeat("b", 20<<20)))
@@ -161,7 +162,7 @@ func TestARestoreNeedsRoomForJustTheBlocksThatItsActorWrote(t *testing.T) {
 		return nil
 	})
 	c.Run("down")
-	resize(room.Of(disk).Size - room.Of(disk).Free + 12<<20)
+	resizeDisk(t, c, room.Of(disk).Size-room.Of(disk).Free+12<<20)
 	c.Up()
 	resume := c.Command(t.Context(), "resume", "a")
 	must(t, resume.Start())

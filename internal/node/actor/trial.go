@@ -50,7 +50,7 @@ func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req 
 	}
 	return in.trials.judge(ctx, c.Shape(), req, func() error {
 		began := time.Now()
-		err := in.tryRestore(ctx, c, changes)
+		err := in.tryRestore(ctx, c, changes, req)
 		slog.Info("tried a restore", "actor", in.record.Spec.Name, "took", round(time.Since(began)), "error", err)
 		return err
 	})

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -33,6 +33,8 @@ const (
 	trialWidth, trialTurn, trialPatience = 4, 2 * time.Second, 20 * time.Second
 	// hastyPatience is what a trial has left after [Instance.Hurry].
 	hastyPatience = time.Second
+	// A cut for a follower needs no store, so its trial waits only storePatience for one that is silent.
+	storePatience = 3 * time.Second
 )
 
 // Hurry says that the instance is about to lose its host. From now on it is better saved untried than late.
@@ -50,7 +52,7 @@ func (in *saver) limitTrial(ctx context.Context) (context.Context, func()) {
 }
 
 // tryRestore returns why c cannot be restored, or an [errMistrial]. The copy is taken apart in the background, and reads no more of c by then.
-func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) error {
+func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, req request) error {
 	h := in.host
 	ctx, unlimit := in.limitTrial(ctx)
 	defer unlimit()
@@ -63,7 +65,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) 
 	defer blob.Advanced(ctx)
 
 	footprint, r := in.footprint(changes), in.record
-	if _, spare := h.Disk(); spare <= 0 || uint64(2*footprint.Memory) > availableMemory() {
+	if room.Of(h.config.Dir).CheckCache(0) != nil || uint64(2*footprint.Memory) > availableMemory() {
 		return fmt.Errorf("%w: the host has no room for a copy", errMistrial)
 	}
 	r.ID, r.Spec.Memory = trialPrefix+format.NewID(), footprint.MemoryToRestore(in.sizing.memory.Load())
@@ -73,15 +75,21 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) 
 	defer cancel()
 	ctx, unbind := trial.bound(ctx)
 	defer unbind()
-	if err := in.saveHostFiles(ctx, c.HostFiles); err != nil { // The host may have replaced some.
-		return fmt.Errorf("%w: %w", errMistrial, err)
-	}
 	pages := writer.Preview(changes)
 	defer pages.Close()
+	source := trialSource{pages, storeWatch{trial.cancel, trialPatience}}
+	if req.provisional && !req.promoted {
+		source.patience = storePatience
+	}
+	silence := source.expect()
+	err := in.saveHostFiles(ctx, c.HostFiles) // The host may have replaced some.
+	if silence.Stop(); err != nil {
+		return fmt.Errorf("%w: %w", errMistrial, cmp.Or(context.Cause(ctx), err))
+	}
 
 	verdict := make(chan error, 1)
 	in.running.Go(func() {
-		verdict <- trial.rebuildOnTrial(ctx, c.State, trialSource{pages, trial.cancel}, writer.Head().FirstName)
+		verdict <- trial.rebuildOnTrial(ctx, c.State, source, writer.Head().FirstName)
 		trial.End(life.ErrUnused)
 	})
 	select {
@@ -98,7 +106,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change) 
 }
 
 // rebuildOnTrial is [Instance.rebuild] for a trial. It leaves out the logs, connections to the outside, and most anonymous memory.
-func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages page.Source, firstName string) error {
+func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages trialSource, firstName string) error {
 	if err := in.buildForTrial(ctx, state, pages, firstName); err != nil {
 		return fmt.Errorf("%w: %w", errMistrial, cmp.Or(context.Cause(ctx), err))
 	}
@@ -121,7 +129,7 @@ func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages page
 }
 
 // buildForTrial is [builder.build] for a trial. Its volume fetches only what the restore reads.
-func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages page.Source, firstName string) error {
+func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages trialSource, firstName string) error {
 	b, with := builder{in.parts}, in.host.launchHelpers(in.ID())
 	defer with.dismiss()
 	needs, err := engine.Describe(state)
@@ -134,14 +142,15 @@ func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages page.
 	}
 	blocks := pages.Space(volume.Space)
 	if in.record.Spec.Image != "" {
+		silence := pages.expect()
 		if err := b.useImage(ctx, &disk); err != nil {
 			return err
 		}
 		image, err := in.openImage(ctx)
-		if err != nil {
+		if silence.Stop(); err != nil {
 			return err
 		}
-		blocks, disk.Grow = volume.NewOnImage(blocks, image), false
+		blocks, disk.Grow = volume.NewOnImage(blocks, watchedSpace{image, pages.storeWatch}), false
 	}
 	disk.Base = func(context.Context) (page.Space, error) { return blocks, nil }
 	if in.volume, err = volume.Open(ctx, disk); err != nil {
@@ -156,56 +165,4 @@ func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages page.
 		return err
 	}
 	return in.listen()
-}
-
-// A trialSource has the pages of a cut, with zeros for those of shared memory and of tmpfs files. A restore only copies these.
-type trialSource struct {
-	page.Source
-	failed func(error)
-}
-
-func (s trialSource) Space(name string) page.Space {
-	space := s.Source.Space(name)
-	if strings.HasPrefix(name, "shm/") || strings.HasPrefix(name, "tmpfs/") {
-		return page.NewOverlay(nil, []page.Change{{Space: name, Reset: true, Written: space.Present(), Data: zeros{}}}).Space(name)
-	}
-	return watchedSpace{space, s.failed}
-}
-
-type zeros struct{}
-
-func (zeros) ReadAt(p []byte, _ int64) (int, error) {
-	clear(p)
-	return len(p), nil
-}
-
-// A watchedSpace tells of each failure to read its pages, which a volume would wait out and a restore would take for its own.
-type watchedSpace struct {
-	page.Space
-	failed func(error)
-}
-
-func (s watchedSpace) Read(ctx context.Context, p []byte, off uint64) error {
-	return s.watch(ctx, s.Space.Read(ctx, p, off))
-}
-
-func (s watchedSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
-	ctx, reject := context.WithCancelCause(ctx)
-	defer reject(nil)
-	return s.watch(ctx, s.Space.Load(ctx, want, func(p []byte, off uint64) error {
-		err := put(p, off)
-		if err != nil {
-			reject(err)
-		}
-		return err
-	}))
-}
-
-func (s watchedSpace) watch(ctx context.Context, err error) error {
-	if err != nil && ctx.Err() != nil { // The reader has given up.
-		return context.Cause(ctx)
-	} else if err != nil {
-		s.failed(err)
-	}
-	return err
 }

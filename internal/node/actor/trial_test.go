@@ -68,7 +68,7 @@ func TestATrialFetchesNoSharedMemory(t *testing.T) {
 	unreadable := page.NewOverlay(nil, []page.Change{{Space: "tmpfs/a", Reset: true, Written: pages}, {Space: "mem/a", Reset: true, Written: pages}})
 	unreadable.Close()
 	var failure error
-	source, content := trialSource{unreadable, func(err error) { failure = err }}, make([]byte, 4*page.Size)
+	source, content := trialSource{unreadable, storeWatch{func(err error) { failure = err }, time.Hour}}, make([]byte, 4*page.Size)
 	if shared := source.Space("tmpfs/a"); shared.Read(t.Context(), content, 0) != nil || shared.Present().Len() != pages.Len() {
 		t.Errorf("shared memory has the pages %v, and the failure %v", shared.Present(), failure)
 	}
