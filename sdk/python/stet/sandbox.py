@@ -37,7 +37,7 @@ _SET_ASIDE, _LONGEST_SET_ASIDE = 5_555_555_555, 100_000_000
 
 
 def _lifetime(actor: Message) -> float:
-    return float(actor["spec"].get("lifetime", "0s").removesuffix("s"))
+    return float(actor.get("spec", {}).get("lifetime", "0s").removesuffix("s"))
 
 
 class Sandbox:
@@ -227,7 +227,7 @@ class Sandbox:
 
     def resume(self) -> None:
         """Returns once the sandbox runs."""
-        timeout = _lifetime(self._call("Resume")["actor"]) - _SET_ASIDE
+        timeout = _lifetime(self._call("Resume").get("actor", {})) - _SET_ASIDE
         if 0 < timeout < _LONGEST_SET_ASIDE:
             self.set_timeout(timeout)
 

@@ -109,8 +109,8 @@ interface Actor {
 const setAsideMs = 5_555_555_555_000;
 const longestSetAsideMs = 100_000_000_000;
 
-function lifetimeMs(actor: Actor): number {
-  return Math.round(Number.parseFloat(actor.spec?.lifetime ?? "0s") * 1000);
+function lifetimeMs(actor?: Actor): number {
+  return Math.round(Number.parseFloat(actor?.spec?.lifetime ?? "0s") * 1000);
 }
 
 /** The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep. */
@@ -334,7 +334,7 @@ export class Sandbox {
   /** Resolves once the sandbox runs. */
   async resume(options?: NoOptions): Promise<void> {
     checkOptions(options, {});
-    const timeoutMs = lifetimeMs((await this.call<{ actor: Actor }>("Resume")).actor) - setAsideMs;
+    const timeoutMs = lifetimeMs((await this.call<{ actor?: Actor }>("Resume")).actor) - setAsideMs;
     if (timeoutMs > 0 && timeoutMs < longestSetAsideMs) await this.setTimeout(timeoutMs);
   }
 
