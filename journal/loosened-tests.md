@@ -23,7 +23,7 @@ These had become usual tests that assert the fault. Those stay, as they show tha
 | A killed tracer fails a wait | The kernel lets the thread go before its call can be set to restart. |
 | A new `RLIMIT_CPU` counts from the last restore | [Two programs can mean opposite things by one call](bugs/processor-limit.md). |
 | A host's shortage takes commands first | [No score applies within a group alone](bugs/killed-for-memory.md). A cgroup for commands is left to try. |
-| Two controllers from backups leave no quorum | Not tried. The third would have to give up its index when most say that they are new or outdated. |
+| Two controllers from backups leave no quorum | [They can also crash](bugs/controllers-from-backups-crash.md). |
 
 ## Testers' cases that no longer run
 
