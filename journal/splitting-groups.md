@@ -36,7 +36,7 @@ These were found by reading, before any ran.
 - **An old disk from before the split** would found the child anew, and vote in it with no bar. A disk in doubt now first claims, empty, each seat that its fellows say it has. No test fails without that.
 
 A client that has not heard of the split sends commits whose keys lie in two groups. The node then does them in turn, and gives each deletion its own group's guard.
-A child's guard does not exist until the next recovery. A deletion that was decided before an earlier recovery, and arrives only after a split as well, has only its deadline against it.
+A child [inherits its guard](bugs/deletions-without-a-guard.md) before its first deletion.
 16,384 names for guards would have left some group of 1,536 without one in 4% of stores, so there are 131,072.
 
 ## What ran

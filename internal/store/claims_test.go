@@ -1,8 +1,11 @@
 package store
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -116,4 +119,30 @@ func TestAClientKeepsToItsStore(t *testing.T) {
 		c.start(i)
 	}
 	c.expect(0, objects)
+}
+
+func TestAnUnsignedRequestDelaysNoFounding(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(c.nodes[0].cfg.Identity.AuthorityPEM())
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	defer web.CloseIdleConnections()
+	c.start(0)
+	c.start(1)
+	c.eventually("found the store", func() error {
+		req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.nodes[0].cfg.Listen+"/stet/key", nil))
+		req.Header.Set(blob.StoreHeader, "1")
+		res, err := web.Do(req)
+		if err != nil {
+			return err
+		}
+		if res.Body.Close(); c.nodes[2].stop == nil {
+			c.start(2)
+		}
+		if res.Header.Get(blob.StoreHeader) == "" {
+			return errors.New("there is none")
+		}
+		return nil
+	})
 }

@@ -412,8 +412,9 @@ func TestTheShardOfAHungDiskGoesToASpareOrFollowsLater(t *testing.T) {
 			c.putStripes(3, packSize)
 			c.waitWhole(erasure.Narrow)
 			slow := must(strconv.ParseUint(must(c.request(1, http.MethodHead, "", nil, nil)).Get(blob.NodeHeader), 16, 64))
-			// A plan may leave that node out, and the client may suspect the spare.
-			c.eventually("commit a stripe while one of its disks hangs", func() error {
+			// A plan may leave that node out. Another straggler can take the spare, so only four in a row must go right.
+			inARow := 0
+			c.eventually("commit stripes while one of their disks hangs", func() error {
 				c.waitReady()
 				hang.Lock()
 				defer hang.Unlock()
@@ -423,8 +424,13 @@ func TestTheShardOfAHungDiskGoesToASpareOrFollowsLater(t *testing.T) {
 					return err
 				}
 				holders := c.layoutOf("late").Nodes
-				if hung.Load() == 0 || len(holders) == 0 || slices.Contains(holders, slow) == spare {
+				if hung.Load() == 0 || len(holders) == 0 {
 					return fmt.Errorf("%d writes hung, and the holders are %v", hung.Load(), holders)
+				} else if slices.Contains(holders, slow) == spare {
+					inARow = 0
+					return fmt.Errorf("the disk of %d hung, and the holders are %v", slow, holders)
+				} else if inARow++; inARow < 4 {
+					return fmt.Errorf("only %d in a row went right", inARow)
 				}
 				return nil
 			})

@@ -113,16 +113,24 @@ func TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad(t *testing.T) {
 	}
 	c.expect(29, objects)
 	c.expect(29, coded)
-	for leavers := range slices.Chunk(c.all()[3:], 9) {
-		for _, i := range leavers {
-			c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
-		}
-		c.waitState(Left, leavers...)
-		for _, i := range leavers {
-			c.wipe(i)
-		}
-		c.waitReady()
+	leavers := c.all()[3:]
+	for _, i := range leavers {
+		c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, c.nodes[i].cfg.Name) })
 	}
+	for left := range len(leavers) { // They share the work, so any may be the last.
+		c.eventually("dismiss one more", func() error {
+			s, err := c.status(0)
+			if err == nil && len(s.Members) >= len(c.nodes)-left {
+				err = fmt.Errorf("%d members are left", len(s.Members))
+			}
+			return err
+		})
+	}
+	c.waitState(Left, leavers...)
+	for _, i := range leavers {
+		c.wipe(i)
+	}
+	c.waitReady()
 	w.progress()
 	stopReading()
 	c.shutDown(2)

@@ -115,7 +115,12 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	}
 	public := cfg.Identity.PublicTLS()
 	public.VerifyConnection = cfg.Identity.VerifyConnection
-	if err := n.listen(cfg.Listen, public, n.view.WithIdentity(n.data.WithHints(n.rebuild.Wrap(objects)))); err != nil {
+	signed := func(r *http.Request) bool { // At its own time, as a client with a wrong clock knows the store too.
+		at, _ := time.Parse(sigv4.TimeFormat, r.Header.Get("X-Amz-Date"))
+		_, err := key.Verify(r, r.URL.Query(), at)
+		return err == nil
+	}
+	if err := n.listen(cfg.Listen, public, n.view.WithIdentity(signed, n.data.WithHints(n.rebuild.Wrap(objects)))); err != nil {
 		return err
 	}
 	if err := n.view.FindStore(); err != nil {

@@ -13,7 +13,22 @@ import (
 
 func TestAStoreThatHasGoneBackClosesForARecovery(t *testing.T) {
 	t.Parallel()
-	c, rng, confirmed := startCluster(t, 3), rand.New(rand.NewPCG(1, 1)), uint64(0)
+	t.Run("to an earlier pulse", func(t *testing.T) { goBackAltogether(t, true) })
+	t.Run("to before the first", func(t *testing.T) { goBackAltogether(t, false) })
+}
+
+func TestANewStoreIsNotBehindAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.eventually("pulse", func() error {
+		_, err := recovery.Pulse(t.Context(), c.nodes[0].s3, recovery.Beat{Store: "earlier", Count: 9}, func() {})
+		return err
+	})
+}
+
+func goBackAltogether(t *testing.T, pulsed bool) {
+	t.Parallel()
+	c, rng, confirmed := startCluster(t, 3), rand.New(rand.NewPCG(1, 1)), recovery.Beat{}
 	pulse := func() {
 		t.Helper()
 		c.eventually("pulse", func() error {
@@ -27,7 +42,9 @@ func TestAStoreThatHasGoneBackClosesForARecovery(t *testing.T) {
 		})
 	}
 	objects := c.fill(0, "before", 6)
-	pulse()
+	if pulsed {
+		pulse()
+	}
 	c.powerOff(rng, c.all()...)
 	var disks []*vfs.MemFS
 	var hosts []trust.Machine

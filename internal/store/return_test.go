@@ -281,6 +281,12 @@ func TestAnyTwoNodesServeAfterAllHaveEnded(t *testing.T) {
 
 func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
+	t.Run("crash", func(t *testing.T) { loseAWitness(t, (*cluster).crash, func(*cluster) {}) })
+	t.Run("reboot", func(t *testing.T) { loseAWitness(t, (*cluster).powerOff, func(c *cluster) { c.vouch(0) }) })
+}
+
+func loseAWitness(t *testing.T, end func(*cluster, *rand.Rand, ...int), operate func(*cluster)) {
+	t.Parallel()
 	c := newCluster(t, 3)
 	c.nodes[2].env.farewellTime = patience
 	for i := range c.nodes {
@@ -289,13 +295,13 @@ func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	c.waitReady()
 	c.shutDown(2)
 	objects := c.fill(0, "key", 12)
-	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 1)
+	end(c, rand.New(rand.NewPCG(1, 1)), 0, 1)
 	c.start(0)
 	c.start(2)
 	c.waitReason(0, "can tell")
 	c.wipe(1)
 	c.start(1)
-	c.vouch(0) // Its machine has restarted. Node 2's has not, and the empty start is enough for that one.
+	operate(c)
 	c.waitReady()
 	c.expect(2, objects)
 }

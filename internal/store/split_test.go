@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,6 +167,12 @@ func TestGroupsOfAFullNodeSplitInTurn(t *testing.T) {
 // The first node is away from before two doublings. Only one that has no replica yet remembers those.
 func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
 	t.Parallel()
+	t.Run("no snapshot lands", func(t *testing.T) { missWholeSplits(t, 0) })
+	t.Run("one snapshot lands", func(t *testing.T) { missWholeSplits(t, 1) })
+}
+
+func missWholeSplits(t *testing.T, landing int64) {
+	t.Parallel()
 	c := newCluster(t, 4)
 	for i, n := range c.nodes {
 		n.cfg.Groups = 1
@@ -184,10 +191,22 @@ func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
 	}
 	c.waitGroups(1, 4)
 	c.waitSplit(objects, 4)
-	snapshots := refusal{under: "/node/" + incomingDir}
-	snapshots.on(c.nodes[c.add()])
+	var snapshots refusal
+	var landed atomic.Int64
+	late := c.nodes[c.add()]
+	late.env.fs = errorfs.Wrap(late.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case snapshots.over.Load() || op.Kind != errorfs.OpCreate || !strings.HasPrefix(op.Path, "/node/"+incomingDir):
+		case strings.Contains(string(debug.Stack()), "(*Host).ingest"): // Only its caller tells the note of a landing from a snapshot.
+			landed.Add(1)
+		case snapshots.count.Add(1) > landing:
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	}))
 	c.start(4)
-	c.waitCount(&snapshots.count, 1)
+	c.waitCount(&snapshots.count, landing+1)
+	c.waitCount(&landed, landing)
 	for i := 1; i < 4; i++ {
 		c.wipe(i)
 	}
@@ -198,8 +217,16 @@ func TestRebuildFromASurvivorThatHasMissedWholeSplits(t *testing.T) {
 	c.waitReason(4, "silent") // By then it has refused the last snapshot of a lost disk.
 	snapshots.over.Store(true)
 	admin, _ := c.operator(4)
+	c.eventually("assess", func() error { // It depends on the group that has landed whether both survivors can be kept.
+		_, err := admin.Assess(t.Context(), late.cfg.Listen)
+		if landing > 0 && strings.Contains(fmt.Sprint(err), "store-0 has its keys from before a split: to go on from those, start store-4 on") {
+			c.wipe(4)
+			c.start(4)
+		}
+		return err
+	})
 	d := c.rebuild(admin, 4)
-	if len(d.Unborn) != 3 || len(d.Dropped) > 0 || !d.Covers("stet", "key0") {
+	if landing == 0 && len(d.Unborn) != 3 || len(d.Dropped) > 0 || !d.Covers("stet", "key0") {
 		t.Fatalf("the damage is %+v", d)
 	}
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[4].cfg.Listen, d) })

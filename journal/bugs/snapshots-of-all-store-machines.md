@@ -6,12 +6,14 @@ Found by a model as tester, after [the journal](a-cold-backup-of-all-store-nodes
 
 **Cause.** To the store those are the bytes of a power cut. The controllers had seen it further on, and had noted that only for actors at rest.
 
-**Fix.** The leader raises `control/pulse` twice a second, and notes each confirmed value in the index. If it reads a lower one it writes `went back`, and the store closes all groups for `stet node recover`, which deletes the pulse.
+**Fix.** The leader raises `control/pulse` twice a second, and notes each confirmed value in the index. If it reads a lower one it writes `went back`, and the store closes all groups for `stet node recover`, which writes `recovered`.
 A controller that has restarted acts only after its first reading of the pulse.
+
+At first a missing pulse counted as sound. A model as tester then lost work with snapshots from before the upgrade. Now only another store may lack it.
 
 | Option | Why not |
 |---|---|
-| Use `control/serial` | It stands still while actors only commit, and a recovery could not delete it without letting old copies of etcd pass. |
+| Use `control/serial` | It stands still while actors only commit, and a recovery could not reset it without letting old copies of etcd pass. |
 | Have the leader fence every head | Removed actors and revoked tokens would come back unasked, and the originals could no longer be put back. |
 | Have workers witness the store | One stolen worker could then close it. |
 | Have a refuted node count itself a copy | Nodes that hear of it one after another each take the others for originals. |

@@ -13,7 +13,7 @@
 **Not done.** A word from `init` cannot be once-only, because bundles outlive disks. A founding command would break the documented first start.
 
 **Cost.** A first start takes 1 s longer. One field in the roster and one header, both of which 3e6ac60 ignores. Beginning again with an empty store needs `store-id` removed.
-The client's header is not signed, so whoever reaches the S3 port can delay a founding. Other S3 clients can use a second store until a member of the first returns.
+At first whoever reached the S3 port could delay a founding, as a model found by reading. Now only a signed request counts (`TestAnUnsignedRequestDelaysNoFounding`). Other S3 clients can use a second store until a member of the first returns.
 
 **Tests.** `TestEmptyFoundersJoinTheStoreThatOutlivedThem`, `TestASecondStoreStopsServingWhenTheFirstReturns` and `TestAClientKeepsToItsStore` fail on 3e6ac60. `TestAClientRemembersItsStoreOverARestart` covers the file. The case passes.
 

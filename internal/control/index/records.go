@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // The keys in etcd. Those under indexPrefix hold JSON.
@@ -71,7 +72,7 @@ type Contents struct {
 	// Recovery names the last recovery of the store since which all heads have been looked at.
 	Recovery string
 	// Pulse is the last that the store has confirmed.
-	Pulse  uint64
+	Pulse  recovery.Beat
 	serial uint64
 	// loaded becomes Actors, which would be copied each time that it grew.
 	loaded []*placement.Record
@@ -212,7 +213,7 @@ func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + te
 func PutRecovery(name string) Write { return Write{key: recoveryKey, value: name} }
 
 // PutPulse sets their Pulse.
-func PutPulse(pulse uint64) Write { return Write{key: pulseKey, value: pulse} }
+func PutPulse(pulse recovery.Beat) Write { return Write{key: pulseKey, value: pulse} }
 
 // PutComplete sets their Complete.
 func PutComplete() Write { return Write{key: completeKey, value: true} }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
@@ -44,7 +45,7 @@ func (t *Term) witnessStore() {
 			}
 		default:
 			slog.Error("the store has lost writes, and does not close: only actors whose numbers are remembered are fenced")
-			_ = t.config.Store.Delete(ctx, recovery.PulseKey) // The next round tries again.
+			_, _ = t.config.Store.Put(ctx, recovery.PulseKey, []byte(recovery.Recovered), blob.Condition{}) // The next round tries again.
 		}
 		cancel()
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 var errOldIndex = errors.New("etcd holds an old copy of the index, which is now rebuilt from the store")
@@ -79,7 +80,7 @@ type Term struct {
 	// complete says that the term has begun with a record for every head.
 	complete bool
 	// pulse is the last that the store has confirmed. [Term.witnessStore] owns it.
-	pulse uint64
+	pulse recovery.Beat
 	// leasesChanged tells of a lease that has a new state.
 	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.

@@ -44,7 +44,7 @@ type Commit struct {
 }
 
 // A Guard fails if the object at Key exists and does not hold Value. Key must lie in the group of what it guards.
-// Only a commit that travels as one call has it checked. The zero value never fails.
+// Only Stet's own store checks it. The zero value never fails.
 type Guard struct {
 	Key   string `cbor:"1,keyasint,omitempty"`
 	Value string `cbor:"2,keyasint,omitempty"`
@@ -88,7 +88,7 @@ func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 	group := b.Group(keys[0])
 	if group == NoGroup || len(c.Pack) >= MaxCarried || len(c.Data) >= MaxCarried || len(c.Drop) > MaxDrop ||
 		slices.ContainsFunc(keys[1:], func(key string) bool { return b.Group(key) != group }) {
-		return CommitInTurn(ctx, b, c)
+		return b.commitApart(ctx, c)
 	}
 	etag, err := b.commitHedged(ctx, keys[0], newEntry(c))
 	if errors.Is(err, ErrFull) {
@@ -96,6 +96,27 @@ func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 	}
 	if err != nil {
 		return "", fmt.Errorf("commit %s: %w", keys[0], err)
+	}
+	return etag, nil
+}
+
+// commitApart is [CommitInTurn], but deletions that have a guard still travel in a stream, since only that carries it.
+func (b *bucket) commitApart(ctx context.Context, c Commit) (string, error) {
+	var guarded []string
+	if c.Guard.Key != "" && b.Group(c.Guard.Key) != NoGroup {
+		guarded, c.Drop = c.Drop, nil
+	}
+	etag, err := CommitInTurn(ctx, b, c)
+	if err != nil {
+		return "", err
+	}
+	for some := range slices.Chunk(guarded, MaxDrop) {
+		_, err := b.commitHedged(ctx, some[0], newEntry(Commit{Drop: some, Guard: c.Guard}))
+		if err != nil && c.Key == "" {
+			return "", err
+		} else if err != nil && !errors.Is(err, ErrPrecondition) {
+			return "", fmt.Errorf("delete after the swap: %s", err.Error()) // The swap was sent, so this must not say otherwise.
+		}
 	}
 	return etag, nil
 }

@@ -29,6 +29,17 @@ type identity struct {
 	saving        rate.Sometimes
 }
 
+// IDOf returns which of Stet's own stores a client from [NewS3] keeps to, or "" if none has answered it.
+func IDOf(s Store) string {
+	if m, ok := s.(*metered); ok {
+		s = m.Store
+	}
+	if b, ok := s.(*bucket); ok && b.identity.known.Load() != nil {
+		return *b.identity.known.Load()
+	}
+	return ""
+}
+
 // load learns what an earlier run knew. Without that, the first answer decides.
 func (i *identity) load(cfg Config) {
 	i.file, i.cluster = cfg.IDFile, strconv.FormatUint(xxhash.Sum64String(cfg.CA), 16)

@@ -248,7 +248,7 @@ func (u *upload) divertStragglers(ctx context.Context, needed bool) bool {
 func (u *upload) divert(ctx context.Context, shard int, mayRelay bool) {
 	switch s, spares := &u.shards[shard], u.layout.Spares; {
 	case s.receipt != "" || ctx.Err() != nil:
-	case shard < len(spares) && spares[shard] > 0 && !u.taken[spares[shard]] && u.endpointOf(u.layout.Nodes[spares[shard]]) != nil:
+	case shard < len(spares) && spares[shard] > 0 && !u.taken[spares[shard]] && (!mayRelay || u.endpointOf(u.layout.Nodes[spares[shard]]) != nil):
 		u.taken[spares[shard]] = true
 		u.send(ctx, cmp.Or(u.endpointOf(u.layout.Nodes[spares[shard]]), u.planner), shard, spares[shard])
 	case mayRelay && !s.relayed:

@@ -13,36 +13,44 @@ import (
 // So the leading controller keeps raising a number in the store, its pulse, and remembers the last that was confirmed.
 
 const (
-	// PulseKey holds the pulse in decimal, or [WentBack]. A recovery deletes it.
+	// PulseKey holds the pulse in decimal, [WentBack] or [Recovered].
 	PulseKey = "control/pulse"
 	// WentBack asks Stet's own store to close all its groups for a recovery.
 	WentBack = "went back"
+	// Recovered has the controllers take the store as it is.
+	Recovered = "recovered"
 )
 
 // ErrWentBack means that the store lacks a write which it has confirmed, and has not been recovered since.
 var ErrWentBack = errors.New("the store has gone back in time: bring back its newest disks, or run 'stet node recover'")
 
+// A Beat is a pulse that a store has confirmed.
+type Beat struct {
+	Store string `json:"store"`
+	Count uint64 `json:"count"`
+}
+
 // Pulse raises the store's pulse past the last that it has confirmed, and returns the new one. It calls sound once it knows
 // that the store is not behind. Otherwise it asks the store to close, and returns [ErrWentBack].
-func Pulse(ctx context.Context, store blob.Store, confirmed uint64, sound func()) (uint64, error) {
+func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) (Beat, error) {
 	data, etag, err := store.Get(ctx, PulseKey)
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
-		return 0, err
+		return Beat{}, err
 	}
 	if string(data) == WentBack {
-		return 0, ErrWentBack
+		return Beat{}, ErrWentBack
 	}
 	unchanged := blob.Condition{Absent: etag == "", ETag: etag}
-	stored, err := strconv.ParseUint(string(data), 10, 64)
-	if err == nil && stored < confirmed {
+	stored, _ := strconv.ParseUint(string(data), 10, 64) // A snapshot from before version 6 has none.
+	if stored < confirmed.Count && confirmed.Store == blob.IDOf(store) && string(data) != Recovered {
 		if _, err := store.Put(ctx, PulseKey, []byte(WentBack), unchanged); err != nil {
-			return 0, err
+			return Beat{}, err
 		}
-		return 0, ErrWentBack
+		return Beat{}, ErrWentBack
 	}
 	sound()
-	// After a recovery has deleted the pulse, the clock keeps a deposed leader from beginning it below its successor's.
-	next := max(stored+1, confirmed+1, uint64(time.Now().UnixMilli()))
+	// After a recovery, the clock keeps a deposed leader from beginning the pulse below its successor's.
+	next := max(stored+1, confirmed.Count+1, uint64(time.Now().UnixMilli()))
 	_, err = store.Put(ctx, PulseKey, strconv.AppendUint(nil, next, 10), unchanged)
-	return next, err
+	return Beat{blob.IDOf(store), next}, err
 }

@@ -17,6 +17,13 @@ import (
 // An error that wraps [blob.ErrUnsent] means that nothing was proposed.
 func (svc *Service) Land(ctx context.Context, c catalog.Command, pack []byte) error {
 	return svc.inGroupOf(ctx, c.Keys()[0], func(int) error {
+		if c.Guard != nil {
+			if err := svc.inheritGuard(ctx, svc.view.GroupOf(c.Guard.Key)); err != nil && c.Swap == nil {
+				return blob.Unsent(err)
+			} else if err != nil { // Another group's outage stops no swap. Its garbage is left to a sweep.
+				c.Drop, c.Guard, c.Then = nil, nil, false
+			}
+		}
 		staged := c
 		group, err := svc.groupOfAll(c)
 		if c.Then && (errors.Is(err, errSeveralGroups) || err == nil && svc.view.Roster().Format() < version.Named) {

@@ -116,10 +116,14 @@ func (svc *Service) ServeAlert(context.Context, struct{}) (struct{}, error) {
 // Alerts implements s3.Backend.
 func (svc *Service) Alerts() uint64 { return svc.alerts.Load() }
 
-// putNotice gives an object a content that it has never had. A full store takes it too.
+// putNotice gives an object a content that it has never had.
 func (svc *Service) putNotice(ctx context.Context, name string) error {
-	id := format.NewID()
-	o := catalog.Object{Size: int64(len(id)), ETag: id, Modified: time.Now().UnixMilli(), Inline: []byte(id)}
+	return svc.PutWord(ctx, name, format.NewID())
+}
+
+// PutWord sets a tiny object of the cluster's own bucket. A full store takes it too.
+func (svc *Service) PutWord(ctx context.Context, name, word string) error {
+	o := catalog.Object{Size: int64(len(word)), ETag: format.NewID(), Modified: time.Now().UnixMilli(), Inline: []byte(word)}
 	return svc.Do(ctx, catalog.Command{Op: catalog.Put, Key: svc.OwnKey(name), Object: o})
 }
 

@@ -32,6 +32,8 @@ type Service struct {
 	// bucket is the cluster's own.
 	bucket  string
 	reports reports
+	// guarded has each catalog.Span for which [Service.inheritGuard] is done.
+	guarded sync.Map
 	// alerts counts the calls of [Service.ServeAlert].
 	alerts atomic.Uint64
 

@@ -84,13 +84,14 @@ func (v *View) NotingPeers(calls http.Handler) http.Handler {
 }
 
 // WithIdentity names the store in each answer, and refuses a request that is meant for another.
-func (v *View) WithIdentity(s3 http.Handler) http.Handler {
+// Only one that is signed keeps founders from founding.
+func (v *View) WithIdentity(signed func(*http.Request) bool, s3 http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		mine, meant := "", req.Header.Get(blob.StoreHeader)
 		if r := v.roster.Load(); r != nil {
 			mine = strconv.FormatUint(r.Store, 16)
 			w.Header().Set(blob.StoreHeader, mine)
-		} else if meant != "" {
+		} else if meant != "" && signed(req) {
 			v.claims.called.note()
 		}
 		if meant != "" && meant != mine {

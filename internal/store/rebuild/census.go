@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -117,6 +118,28 @@ func (c census) founder() (trust.Account, error) {
 	return trust.Account{}, errors.New("no member has its disk")
 }
 
+// checkAncestors fails if a node has a group's keys from before they were split off. A recovery would destroy those,
+// as it goes on from a newer replica of the parent. Only an operator can say which of the two to give up.
+func (c census) checkAncestors(group int) error {
+	var newer []string
+	for parent, among := c[0].Roster.Origin(group); parent != group; parent, among = c[0].Roster.Origin(group) {
+		older := ""
+		for _, a := range c {
+			if r := a.Reports[parent]; r.Index > 0 && r.Split.Groups < among {
+				older = a.Member.Name
+			} else if r.Index > 0 && !slices.Contains(newer, a.Member.Name) {
+				newer = append(newer, a.Member.Name)
+			}
+		}
+		if older != "" {
+			return fmt.Errorf("%s has its keys from before a split: to go on from those, start %s on an empty directory; to give them up, start %[1]s on one",
+				older, strings.Join(newer, " and "))
+		}
+		group = parent
+	}
+	return nil
+}
+
 // highestSerial returns that of the newest replica in any group.
 func (c census) highestSerial() (serial uint64) {
 	for _, a := range c {
@@ -139,7 +162,7 @@ func (c census) damage() (Damage, error) {
 				d.Survivors[g] = c.newest(parent).Member.Name
 			default:
 				founder, err := c.founder()
-				if err != nil {
+				if err = cmp.Or(err, c.checkAncestors(g)); err != nil {
 					return d, fmt.Errorf("no node has a copy of group %d, and %w", g, err)
 				}
 				d.Survivors[g], d.Gone = founder.Member.Name, append(d.Gone, g)

@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,8 +38,5 @@ func (svc *Service) CloseIfAsked() {
 
 // forgetPulse has the controllers take the store as it is.
 func (svc *Service) forgetPulse(ctx context.Context) error {
-	if err := svc.data.Do(ctx, catalog.Command{Op: catalog.Delete, Key: svc.data.OwnKey(recovery.PulseKey)}); !errors.Is(err, catalog.ErrNotFound) {
-		return err
-	}
-	return nil
+	return svc.data.PutWord(ctx, recovery.PulseKey, recovery.Recovered)
 }

@@ -27,12 +27,14 @@ var (
 	ErrSignature = errors.New("the signature does not match")
 )
 
+// TimeFormat is that of a request's date.
+const TimeFormat = "20060102T150405Z"
+
 // Unsigned is the payload of a request whose signature does not cover its body.
 const Unsigned = "UNSIGNED-PAYLOAD"
 
 const (
 	algorithm  = "AWS4-HMAC-SHA256"
-	timeFormat = "20060102T150405Z"
 	maxSkew    = 15 * time.Minute
 	maxExpires = 7 * 24 * 60 * 60
 )
@@ -91,7 +93,7 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 	access, scope, _ := strings.Cut(credential, "/")
 	secret, known := k.secret(access)
 	parts, signed := strings.Split(scope, "/"), strings.Split(headers, ";")
-	at, err := time.Parse(timeFormat, s.time)
+	at, err := time.Parse(TimeFormat, s.time)
 	switch {
 	case err != nil || len(parts) != 4 || parts[0] != s.time[:8] || parts[2] != "s3" || parts[3] != "aws4_request":
 		return nil, ErrMalformed
