@@ -316,10 +316,14 @@ func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 	}
 	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
 	addFile(c, "a", "first")
+	tenant := c.Tenant("revoked")
 	c.Run("down")
 	inNodes(`mkdir ../old; cp -a stet-anchors store-? ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
 	c.Up()
 	lost := addFile(c, "a", "second")
+	var tokens []struct{ ID string }
+	c.JSON(&tokens, "token", "ls", "--tenant", "revoked")
+	c.Run("token", "revoke", tokens[0].ID)
 	store, pulses := storeOf(t, c), map[string]bool{}
 	c.Eventually(func() error { // The second is new, and the third comes once the index has that.
 		pulse, _, err := store.Get(t.Context(), recovery.PulseKey)
@@ -342,6 +346,9 @@ func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 		t.Errorf("after generation %d was lost:\n%s", lost, out)
 	}
 	expectFenced(t, c, "a")
+	if _, err := tenant.Try("ls"); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a token that was revoked after the snapshots: %v", err)
+	}
 }
 
 // The actor has freed blocks of its image, and then loses every generation that says so.

@@ -3,11 +3,14 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/trust"
 )
 
@@ -72,4 +75,25 @@ func goBackAltogether(t *testing.T, pulsed bool) {
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
 	pulse()
 	c.expect(1, objects)
+}
+
+func TestCopiesInThePulsesGroupPutAllGroupsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	var members []roster.Member
+	c.each(func(i int) { members = append(members, roster.Member{Name: c.nodes[i].cfg.Name}) })
+	groups := c.nodes[0].cfg.Groups
+	copied := roster.Found(0, members, groups).Placement[blob.GroupOf("stet/"+recovery.PulseKey, groups)][:2]
+	c.each(c.shutDown)
+	for i, n := range c.nodes {
+		if original := n.disk; slices.Contains(copied, n.cfg.Name) {
+			n.setDisk(vfs.NewCrashableMem())
+			must(vfs.Clone(original, n.disk, "/node", "/node"))
+		}
+		c.start(i)
+	}
+	admin, _ := c.operator(0)
+	if d := c.rebuild(admin, 0); len(d.Survivors) != d.Groups {
+		t.Fatalf("the damage is %+v", d)
+	}
 }

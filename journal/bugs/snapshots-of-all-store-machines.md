@@ -10,6 +10,8 @@ Found by a model as tester, after [the journal](a-cold-backup-of-all-store-nodes
 A controller that has restarted acts only after its first reading of the pulse.
 
 At first a missing pulse counted as sound. A model as tester then lost work with snapshots from before the upgrade. Now only another store may lack it.
+The same tester found two more holes. A new leader read the old tokens before the store closed, and vouched for them in the recovery; each reading of them now checks the pulse.
+And a recovery of copies in the pulse's group reset it unread; that now covers all groups (`TestCopiesInThePulsesGroupPutAllGroupsInDoubt`).
 
 | Option | Why not |
 |---|---|
@@ -20,6 +22,6 @@ At first a missing pulse counted as sound. A model as tester then lost work with
 
 **Cost.** Two small swaps in the store and two writes to etcd each second, also in an idle cluster. A controller's first term also needs the pulse's group.
 
-**Left.** Nothing tells if the index has gone back too or is lost, or if the snapshots are from the leader's last half second. A leader that has stayed up can act for about a second before the store closes. Other makers' stores have no pulse.
+**Left.** Nothing tells if the index has gone back too or is lost, if two disks of the pulse's group are lost as well, or if the snapshots are from the leader's last half second. A leader that has stayed up can act for about a second before the store closes. Other makers' stores have no pulse.
 
 **Tests.** `TestAStoreThatHasGoneBackClosesForARecovery`, and on a cluster `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -32,10 +33,11 @@ func (t *Term) witnessStore() {
 	}
 	for rest, unheeded := time.Duration(0), 0; timers.Sleep(t.ctx, rest) == nil; {
 		ctx, cancel := context.WithTimeout(t.ctx, pulseTimeout)
-		next, err := recovery.Pulse(ctx, t.config.Store, t.pulse, mirror)
+		next, err := recovery.Pulse(ctx, t.config.Store, *t.pulse.Load(), mirror)
 		switch rest = pulseRetry; {
 		case err == nil:
-			t.pulse, rest, unheeded = next, pulseRest, 0
+			t.pulse.Store(&next)
+			rest, unheeded = pulseRest, 0
 			// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
 			_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(next)})
 		case !errors.Is(err, recovery.ErrWentBack):
@@ -49,4 +51,22 @@ func (t *Term) witnessStore() {
 		}
 		cancel()
 	}
+}
+
+// Witnessed returns a view of the store for what the leader vouches for in a recovery. Its Get fails while the store has gone back.
+func (t *Term) Witnessed(store blob.Store) blob.Store { return witnessed{store, &t.pulse} }
+
+type witnessed struct {
+	blob.Store
+	pulse *atomic.Pointer[recovery.Beat]
+}
+
+func (w witnessed) Get(ctx context.Context, key string) ([]byte, string, error) {
+	data, etag, err := w.Store.Get(ctx, key)
+	if confirmed := w.pulse.Load(); confirmed.Count > 0 && (err == nil || errors.Is(err, blob.ErrNotFound)) {
+		if err := confirmed.Check(ctx, w.Store); err != nil {
+			return nil, "", err
+		}
+	}
+	return data, etag, err
 }

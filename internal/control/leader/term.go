@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/chans"
@@ -79,8 +80,8 @@ type Term struct {
 	warm, usable, indexed chan struct{}
 	// complete says that the term has begun with a record for every head.
 	complete bool
-	// pulse is the last that the store has confirmed. [Term.witnessStore] owns it.
-	pulse recovery.Beat
+	// pulse is the last that the store has confirmed.
+	pulse atomic.Pointer[recovery.Beat]
 	// leasesChanged tells of a lease that has a new state.
 	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.
@@ -123,12 +124,13 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		return nil, err
 	}
 	t := &Term{
-		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, pulse: x.Pulse, indexVersion: x.Version,
+		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, indexVersion: x.Version,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}
+	t.pulse.Store(new(x.Pulse))
 	t.sched.RequireVersion(x.Version)
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)

@@ -108,7 +108,7 @@ func Start(t *leader.Term, config Config) *Services {
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
 	images := imageService{t, repo, clients, quotas}
 	nodes := nodeService{t, config, make(chan struct{}, 1)}
-	tokens := tokenService{t, token.NewRing(config.Store)}
+	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
 	creator := createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
 

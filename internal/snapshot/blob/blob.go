@@ -66,6 +66,8 @@ type Store interface {
 	// Commit makes a swap after storing its pack, and returns the new tag. It may make several attempts,
 	// so it can return [ErrPrecondition] because one of them landed.
 	Commit(ctx context.Context, c Commit) (etag string, err error)
+	// ID says which of Stet's own stores this is, or "" if none has answered.
+	ID() string
 	// Alerts counts the answers to commits in which Stet's own store has said that it has noted a lost object.
 	Alerts() uint64
 	// Group returns a number that keys share if one call can commit them together, or [NoGroup].

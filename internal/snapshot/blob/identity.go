@@ -29,13 +29,9 @@ type identity struct {
 	saving        rate.Sometimes
 }
 
-// IDOf returns which of Stet's own stores a client from [NewS3] keeps to, or "" if none has answered it.
-func IDOf(s Store) string {
-	if m, ok := s.(*metered); ok {
-		s = m.Store
-	}
-	if b, ok := s.(*bucket); ok && b.identity.known.Load() != nil {
-		return *b.identity.known.Load()
+func (b *bucket) ID() string {
+	if known := b.identity.known.Load(); known != nil {
+		return *known
 	}
 	return ""
 }

@@ -30,6 +30,23 @@ type Beat struct {
 	Count uint64 `json:"count"`
 }
 
+func (b Beat) compare(store blob.Store, pulse []byte) (stored uint64, behind bool) {
+	stored, _ = strconv.ParseUint(string(pulse), 10, 64) // A snapshot from before version 6 has none.
+	return stored, stored < b.Count && b.Store == store.ID() && string(pulse) != Recovered
+}
+
+// Check returns [ErrWentBack] if the store is behind the beat. It changes nothing.
+func (b Beat) Check(ctx context.Context, store blob.Store) error {
+	data, _, err := store.Get(ctx, PulseKey)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	if _, behind := b.compare(store, data); behind {
+		return ErrWentBack
+	}
+	return nil
+}
+
 // Pulse raises the store's pulse past the last that it has confirmed, and returns the new one. It calls sound once it knows
 // that the store is not behind. Otherwise it asks the store to close, and returns [ErrWentBack].
 func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) (Beat, error) {
@@ -41,8 +58,8 @@ func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) 
 		return Beat{}, ErrWentBack
 	}
 	unchanged := blob.Condition{Absent: etag == "", ETag: etag}
-	stored, _ := strconv.ParseUint(string(data), 10, 64) // A snapshot from before version 6 has none.
-	if stored < confirmed.Count && confirmed.Store == blob.IDOf(store) && string(data) != Recovered {
+	stored, behind := confirmed.compare(store, data)
+	if behind {
 		if _, err := store.Put(ctx, PulseKey, []byte(WentBack), unchanged); err != nil {
 			return Beat{}, err
 		}
@@ -52,5 +69,5 @@ func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) 
 	// After a recovery, the clock keeps a deposed leader from beginning the pulse below its successor's.
 	next := max(stored+1, confirmed.Count+1, uint64(time.Now().UnixMilli()))
 	_, err = store.Put(ctx, PulseKey, strconv.AppendUint(nil, next, 10), unchanged)
-	return Beat{blob.IDOf(store), next}, err
+	return Beat{store.ID(), next}, err
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/shards"
@@ -19,9 +20,14 @@ import (
 // assess adds to a census's damage the groups that have a quorum, and have lost an object.
 func (svc *Service) assess(ctx context.Context, c census) (Damage, error) {
 	d, err := c.damage()
+	// Copies tell of a backup, and only the pulse could tell whether the other disks are snapshots from its time.
+	all := d.Copies && d.Survivors[svc.view.GroupOf(svc.data.OwnKey(recovery.PulseKey))] != ""
 	for g := 0; g < d.Groups && err == nil; g++ {
 		var lost []string
 		if d.Survivors[g] != "" || slices.Contains(d.Unborn, g) {
+			continue
+		} else if all {
+			d.Survivors[g] = c.longest(g).Member.Name
 			continue
 		}
 		if lost, err = svc.lostStripes(ctx, c, g); err == nil && len(lost) == 0 {

@@ -62,6 +62,9 @@ func (m *Memory) Commit(ctx context.Context, c blob.Commit) (string, error) {
 	return blob.CommitInTurn(ctx, m, c)
 }
 
+// ID implements [blob.Store].
+func (*Memory) ID() string { return "" }
+
 // Alerts implements [blob.Store].
 func (m *Memory) Alerts() uint64 { return m.Alerted.Load() }
 
