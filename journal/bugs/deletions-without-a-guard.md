@@ -7,6 +7,7 @@ Found by a model that read [the journal](store-5-fenced-instance-deletes-survivo
 **Cause.** A commit that is too large for a stream was made with plain requests, which carry no guard. A recovery raises the guards of the groups that exist, and a missing guard stops nothing.
 
 **Fix.** Such a commit's deletions still go in a stream. In a store that has split, a node copies the first guard to a group that lacks its own before it sends that group a deletion.
+At first that went by the group which held the key, and so missed a child that had yet to be split off. The test showed it once in three runs.
 Raising the guards of all future groups at the recovery would have stored 3,072 objects.
 
 **Cost.** One read and one put for each node, group and run, in a store that has split. While the first guard's group is down, a node that has yet to make them leaves garbage to a later sweep.

@@ -18,7 +18,7 @@ import (
 func (svc *Service) Land(ctx context.Context, c catalog.Command, pack []byte) error {
 	return svc.inGroupOf(ctx, c.Keys()[0], func(int) error {
 		if c.Guard != nil {
-			if err := svc.inheritGuard(ctx, svc.view.GroupOf(c.Guard.Key)); err != nil && c.Swap == nil {
+			if err := svc.inheritGuard(ctx, c.Guard.Key); err != nil && c.Swap == nil {
 				return blob.Unsent(err)
 			} else if err != nil { // Another group's outage stops no swap. Its garbage is left to a sweep.
 				c.Drop, c.Guard, c.Then = nil, nil, false

@@ -10,8 +10,9 @@ import (
 
 // inheritGuard gives a group that was split off after the last recovery that recovery's guard. See [recovery.Service.Guard].
 // A later recovery raises the guards of all groups that exist, so once is enough.
-func (svc *Service) inheritGuard(ctx context.Context, group int) error {
+func (svc *Service) inheritGuard(ctx context.Context, guard string) error {
 	r := svc.view.Roster()
+	group := catalog.GroupOf(guard, len(r.Placement)) // Clients name a child's guard also while its parent still has the keys.
 	span := catalog.Span{Group: group, Groups: len(r.Placement)}
 	if _, done := svc.guarded.Load(span); done || r.Splits == 0 {
 		return nil
