@@ -351,6 +351,22 @@ func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 	}
 }
 
+func TestUpLeavesTheNodesRunningForAnOperatorToVouch(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("down")
+	for _, lost := range []string{"store-3", "stet-anchors"} {
+		if err := os.RemoveAll(filepath.Join(c.Dir, "nodes", lost)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "The nodes stay up") {
+		t.Fatalf("up gives %v", err)
+	}
+	c.Run("node", "recover", "--vouch")
+	c.Up()
+}
+
 // The actor has freed blocks of its image, and then loses every generation that says so.
 func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	t.Parallel()

@@ -22,6 +22,8 @@ The other way round, a node that rebooted beside a dead one waited until somethi
 Making the contact mutual fails on paper, as both disks then name each other, exactly as after a power cut. So that exception is gone, and a reboot beside a disk that is lost needs `--vouch`. Whoever replaces the disk is there to say it.
 `TestAPowerCutWaitsForEveryDiskOrAnOperator` relied on the exception, and now demands the wait. `TestAcknowledgedWritesSurvivePowerLoss` vouches too.
 
+A model as tester then found that a local `stet up` advised `--vouch` after two minutes, and stopped the nodes that were to hear it. It now says so after 10 s and leaves them running (`TestUpLeavesTheNodesRunningForAnOperatorToVouch`).
+
 **Left.** The empty start still suffices once the fellow has answered in this run.
 
 **Tests.** `TestAStartWithoutAVolumeVouchesForNoDisk` and `TestAnOperatorVouchesForARebootedNodeBesideADeadOne`. `TestAWitnessThatIsLostIsNotWaitedFor` relied on that very start, and now vouches.

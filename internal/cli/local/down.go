@@ -37,7 +37,7 @@ func Down(ctx context.Context, dir string, save bool, r Reporter) error {
 
 // halt saves and stops the actors, first mending whatever that depends on. Its first result names those that it has stopped unsaved.
 func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) (_, _ error) {
-	if err := c.launch(ctx, hub, c.servers(), nil, r); errors.Is(err, errFromBackup) {
+	if err := c.launch(ctx, hub, c.servers(), nil, r); awaitsOperator(err) {
 		return nil, errors.New("the store waits for 'stet node recover'")
 	} else if err != nil {
 		return nil, err

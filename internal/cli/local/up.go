@@ -59,7 +59,7 @@ func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e 
 			defer hub.Close()
 		}
 		if err := c.launch(ctx, hub, c.nodes(), c.nodes(), r); err != nil {
-			if stopped != nil && !errors.Is(err, errFromBackup) {
+			if stopped != nil && !awaitsOperator(err) {
 				err = errors.Join(err, c.destroy())
 			}
 			return err
@@ -174,7 +174,22 @@ var (
 	errHubDied    = errors.New("the hub has died")
 	errFromBackup = errors.New("the store's files are copies, and may lack later writes. The nodes stay up: " +
 		"run 'stet node recover' and then 'stet up' again, or 'stet down --no-save' and put back the originals")
+	errUnvouched = errors.New("a store node's disk is empty, and the machine cannot vouch for the others. The nodes stay up: " +
+		"unless one is a snapshot, run 'stet node recover --vouch' and then 'stet up' again, or 'stet down --no-save' and put back that disk")
 )
+
+// vouchAfter is how long a store node may wait for fellows that all answer, before that is taken to need an operator.
+const vouchAfter = 10 * time.Second
+
+// awaitsOperator reports whether the store needs a command for which its nodes must run.
+func awaitsOperator(err error) bool {
+	return errors.Is(err, errFromBackup) || errors.Is(err, errUnvouched)
+}
+
+func asksForVouch(known []*v1.Node) bool {
+	return slices.ContainsFunc(known, func(n *v1.Node) bool { return strings.HasSuffix(n.Detail, trust.VouchAdvice) }) &&
+		!slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Role == string(pki.Store) && n.State == "down" })
+}
 
 // launch mends the cluster with the nodes in start, and waits until the API
 // answers and calls those in await ready. A hub that has just been killed looks
@@ -212,6 +227,7 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 	}
 	defer api.Close()
 	waiting, why, giveUp := "the controllers", "", time.Now().Add(readyTimeout)
+	var asking time.Time // since when asksForVouch has held
 	return poll(ctx, func() (bool, error) {
 		if !c.hubRuns() {
 			return false, errHubDied
@@ -236,6 +252,13 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 			return n.Detail == trust.FromBackup || strings.HasSuffix(n.Detail, catalog.ErrClosed.Error())
 		}) {
 			return false, errFromBackup
+		}
+		if !asksForVouch(known) {
+			asking = time.Time{}
+		} else if asking.IsZero() {
+			asking = time.Now()
+		} else if time.Since(asking) > vouchAfter {
+			return false, errUnvouched
 		}
 		waiting, why = strings.Join(unready(ctx, api, nodes, known), ", "), ""
 		return waiting == "", nil

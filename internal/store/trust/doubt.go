@@ -27,10 +27,13 @@ type Doubt struct {
 	Copy bool `cbor:",omitempty"`
 }
 
+// VouchAdvice ends the reason of a node whose wait an operator can end.
+const VouchAdvice = "run 'stet node recover --vouch'"
+
 func (d Doubt) waitsFor(members []string) error {
 	advice := "so start each, on an empty directory if its disk is lost"
 	if !d.Copy {
-		advice += "; if one stays away or is empty, and no store disk is a snapshot that was put back, run 'stet node recover --vouch'"
+		advice += "; if one stays away or is empty, and no store disk is a snapshot that was put back, " + VouchAdvice
 	}
 	return fmt.Errorf("only %s can tell whether this disk is an old copy: %s, %s", strings.Join(members, " and "), d.Why, advice)
 }
