@@ -16,3 +16,6 @@ A stopping egress node also waits now for the commit of a durable stream that ha
 **Cost.** A program without a timeout of its own now waits for a dead anchor until that is back or removed. A durable `connect` takes one more round trip to the egress node.
 
 **Wrong guess.** At first the last cut only paused the connections. The capture then took them for direct ones, and reset them.
+
+**Attempt to break it,** by another model as tester. A fork's or an import's first head is `Due` too, so it read its source's unread requests and carried them out again. A fork whose host died before its first commit had always done so.
+Neither gets connections now while its only generation is its source's. Both rows of `TestAForkReadsNothingThatItsParentWasSent` failed before.

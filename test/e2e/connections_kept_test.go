@@ -235,3 +235,27 @@ time.sleep(9999)`, fmt.Sprint(count))
 	}
 	awaitOutput(c, fmt.Sprint("sent ", sum, " bytes"))
 }
+
+func TestAForkReadsNothingThatItsParentWasSent(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	far := runCaller(t, c, `import os
+s.connect(("far.example", 8000)); s.recv(1, socket.MSG_PEEK); print("ready")
+while not os.path.exists("go"): time.sleep(0.05)
+try: got = s.recv(9).decode()
+except OSError as e: got = type(e).__name__
+os.symlink(got, "got"); time.sleep(9999)`, "--durable-connections", "--interval=0")
+	fmt.Fprint(far, "job")
+	awaitOutput(c, "ready")
+	for name, dies := range map[string]bool{"b": false, "c": true} {
+		if c.Run("fork", "a", name); dies { // It has yet to be saved, so it starts from its parent's generation again.
+			first := c.Inspect(name)
+			c.Run("fault", "kill", first.Node)
+			c.Await(name, func(a localtest.Actor) bool { return a.Epoch > first.Epoch && a.State == "running" })
+			c.Run("fault", "start", first.Node)
+		}
+		if got := c.Run("exec", name, "--", "sh", "-c", "touch go; until readlink got; do sleep 0.05; done"); !strings.Contains(got, "ConnectionResetError") {
+			t.Errorf("%s has read %q", name, got)
+		}
+	}
+}

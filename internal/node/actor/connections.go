@@ -31,9 +31,9 @@ func (in *parts) AwaitPause(ctx context.Context) { in.tree.AwaitPause(ctx) }
 func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
 
 // receiveConnections has the restore that follows keep them, if it is for a move or a failover.
-// Durable ones also outlast a suspension that nobody has asked for.
+// Durable ones also outlast a suspension that nobody has asked for. A fork or an import never gets those of its source.
 func (in *parts) receiveConnections(plan life.Plan) {
-	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); failed {
+	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); failed || plan.Head.Borrowed() && plan.From.Generation == plan.Head.Generation {
 		return
 	}
 	unasked := plan.Due && plan.Head.Spec.DurableConnections

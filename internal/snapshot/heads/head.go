@@ -151,6 +151,9 @@ func (h Head) CutByOwner() bool {
 	return h.Owned() && strings.HasPrefix(h.Latest().Manifest.Key, fmt.Sprintf("%s%d-", format.DataPrefix(h.ID), h.Epoch))
 }
 
+// Borrowed reports whether the actor is a fork or an import whose only generation is still its source's.
+func (h Head) Borrowed() bool { return h.FirstName != "" && len(h.Kept) == 1 && h.Ran == 0 }
+
 // restorable finds a kept generation that can run; 0 asks for the newest.
 func (h Head) restorable(generation uint64) (Kept, error) {
 	if generation == 0 {
