@@ -12,3 +12,5 @@
 **Cost.** A resumption after a timeout that takes over five minutes, and longer than the new timeout, ends in another pause.
 
 **Tests.** `TestARequestThatMeetsAPauseResumesItsSandbox`, `TestASandboxsPublishedPortOpensWithoutAController` and `bad` of `TestProtocol`. The longer timeout is a race, and was checked only with the tester's script.
+
+`TestRequestsThatWakeASandboxTogetherKeepItsTimeout` came later. It stops each resumption where a second request can meet it, and so needs no race.
