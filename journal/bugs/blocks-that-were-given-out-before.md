@@ -9,7 +9,7 @@ Found by a model as tester, after [the last fix](a-tight-worker-disk-rolls-actor
 
 **Tests.** `TestWhatAVolumeSetsAsideCountsAgainstItAlone`, `TestAVolumeThatFillsWhatItSetAsideLeavesRoomOnTheHostsDisk` and `TestARestoreNeedsRoomForJustTheBlocksThatItsActorWrote`. The last replaces a test of the old formula.
 
-**What went wrong.** The guard first counted the blocks that were written, and not those freed. Another model showed that it ended a small actor which kept replacing one file. It now goes by what the block file holds: `TestAVolumeThatFreesWhatItWritesHasNoOverdraft`.
+**What went wrong.** The guard first counted the blocks that were written, and not those freed. Another model showed that it ended a small actor which kept replacing one file. It now goes by what the block file holds: `TestAVolumeThatFreesWhatItWritesHasNoOverdraft`. Writes that came together also all passed it before any was stored, which failed its test in one run of 20. Each is now checked and stored in one turn.
 
 **Cost.** Each cut adds up the extents of its volume, after the pause.
 

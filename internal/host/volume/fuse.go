@@ -21,8 +21,8 @@ type diskFS struct {
 	fetcher *fetcher
 	history *history
 	changes *counter
-	// beforeWrite may wait.
-	beforeWrite func(page.Range) error
+	// store writes to the disk. It may wait.
+	store func(p []byte, off uint64) error
 }
 
 func (fs *diskFS) mount(path string) (*fuse.Server, error) {
@@ -84,12 +84,7 @@ func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 func (fs *diskFS) Write(_ <-chan struct{}, in *fuse.WriteIn, p []byte) (uint32, fuse.Status) {
 	fs.check(in.Offset, uint64(len(p)))
 	fs.history.note(span(p, in.Offset))
-	must(onceThereIsRoom(func() error {
-		if err := fs.beforeWrite(span(p, in.Offset)); err != nil {
-			return err
-		}
-		return fs.disk.write(p, in.Offset)
-	}))
+	must(onceThereIsRoom(func() error { return fs.store(p, in.Offset) }))
 	fs.changes.add(uint64(len(p)))
 	return uint32(len(p)), fuse.OK
 }

@@ -69,15 +69,30 @@ const (
 )
 
 // makeRoom returns once r may be written. If that takes second copies for which there is no room, the open cut must end first.
-// The few copies of a small cut are always allowed. It fails with ENOSPC if the volume must not grow by r.
-func (c *control) makeRoom(r page.Range) error {
+// The few copies of a small cut are always allowed.
+func (c *control) makeRoom(r page.Range) {
 	for began := time.Now(); c.changes.under(room.NoSecondCopies); time.Sleep(roomPoll) {
 		if c.yieldCut(r, time.Since(began)) {
-			break
+			return
 		}
 	}
+}
+
+// write stores blocks within the room that the volume has, or fails with ENOSPC.
+func (c *control) write(p []byte, off uint64) error {
+	c.makeRoom(span(p, off))
+	c.growing.Lock()
+	defer c.growing.Unlock()
+	if err := c.checkOverdraft(span(p, off)); err != nil {
+		return err
+	}
+	return c.disk.write(p, off)
+}
+
+// checkOverdraft fails if the volume must not grow by r. Precondition: growing is held.
+func (c *control) checkOverdraft(r page.Range) error {
 	if !c.changes.under(room.NoOverdraft) {
-		c.leastHeld.Store(0)
+		c.leastHeld = 0
 		return nil
 	}
 	n := int64(c.disk.unstored(r))
@@ -89,8 +104,7 @@ func (c *control) makeRoom(r page.Range) error {
 		return err
 	}
 	held := blocks.Blocks * 512
-	least := min(cmp.Or(c.leastHeld.Load(), held), held)
-	if c.leastHeld.Store(least); held+n-least > room.Of(c.dir).Free {
+	if c.leastHeld = min(cmp.Or(c.leastHeld, held), held); held+n-c.leastHeld > room.Of(c.dir).Free {
 		return fmt.Errorf("the worker's disk is nearly full, and this volume kept growing: %w", unix.ENOSPC)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -66,7 +65,7 @@ func serve() {
 	early, recent := parseHistory(c.History)
 	fs := &diskFS{disk: newDisk(uint64(c.Size), cache, c.Present), history: newHistory(recent)}
 	ctl := &control{diskFS: fs, dir: c.Dir}
-	fs.beforeWrite = ctl.makeRoom
+	fs.store = ctl.write
 	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
 	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
 	shared, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", ctl.counterFD), os.O_RDWR, 0)
@@ -131,8 +130,10 @@ type control struct {
 	load      func()
 	counterFD int
 	dir       string
+	// growing is held from the check of a write until it is stored, and guards leastHeld.
+	growing sync.Mutex
 	// leastHeld is the least that the volume has had of the disk under [room.NoOverdraft], or 0.
-	leastHeld atomic.Int64
+	leastHeld int64
 
 	mu       sync.Mutex // guards what follows
 	current  *wire
