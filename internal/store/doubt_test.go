@@ -315,17 +315,20 @@ func (c *cluster) vouch(nodes ...int) {
 // Node 0 is a snapshot of its machine, node 2 was away, and node 1 starts once without its volume.
 func TestAStartWithoutAVolumeVouchesForNoDisk(t *testing.T) {
 	t.Parallel()
-	t.Run("stopped", func(t *testing.T) { startWithoutAVolume(t, func(c *cluster) { c.shutDown(2) }) })
+	t.Run("stopped", func(t *testing.T) { startWithoutAVolume(t, patience, func(c *cluster) { c.shutDown(2) }) })
 	t.Run("still in touch", func(t *testing.T) {
-		startWithoutAVolume(t, func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), 2) })
+		startWithoutAVolume(t, 0, func(c *cluster) { c.crash(rand.New(rand.NewPCG(1, 1)), 2) })
 	})
 }
 
-func startWithoutAVolume(t *testing.T, leave func(*cluster)) {
+func startWithoutAVolume(t *testing.T, farewell time.Duration, leave func(*cluster)) {
 	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 1))
-	c.nodes[2].env.farewellTime = patience
+	c.nodes[2].env.farewellTime = farewell
 	c.each(c.start)
+	c.waitReady()
+	c.shutDown(0) // A start notes all who answer as contacts.
+	c.start(0)
 	c.waitReady()
 	leave(c)
 	host, disk := restarted(c.nodes[0].host), c.copyDisk(0)
