@@ -11,7 +11,7 @@ func times(n int, stories ...string) []string { return slices.Repeat(stories, n)
 
 var (
 	hideLosses     = Edit{"internal/control/service/loss.go", "if b.covers(l) {", "if false {"}
-	trustSlowCalls = Edit{"internal/control/service/loss.go", "l.Epoch < early || !counts(l)", "l.Epoch < early || true"}
+	trustSlowCalls = Edit{"internal/control/service/loss.go", "|| !counts(l)", "|| true"}
 )
 
 // Bugs has one or more for each promise.
@@ -176,7 +176,8 @@ var Bugs = []Bug{
 		"internal/snapshot/heads/head.go", `recent || k.Name != "" ||`, "recent ||",
 	}}},
 	{"log-starts-afresh", judge.Logged, history.Plain, times(1, "death"), []Edit{{
-		"internal/snapshot/outlog/log.go", "if len(present) == 0 {", "if len(present) >= 0 {",
+		"internal/snapshot/outlog/log.go", "Load(ctx context.Context, saved page.Space) error {\n\tpresent := saved.Present()",
+		"Load(ctx context.Context, saved page.Space) error {\n\tpresent := saved.Present()[:0]",
 	}}},
 	{"inspect-hides-loss", judge.Shown, history.Plain, times(2, "death"), []Edit{{
 		"internal/control/wire/loss.go", "if l.Requested() {", "if true {",
