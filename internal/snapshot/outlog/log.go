@@ -80,13 +80,12 @@ func (t *Log) Load(ctx context.Context, saved page.Space) error {
 
 // Skip has a new log begin after the last committed generation's, none of which the next one keeps.
 func (t *Log) Skip(_ context.Context, saved page.Space) error {
-	present := saved.Present()
-	if len(present) == 0 {
-		return nil
+	var end int64
+	if present := saved.Present(); len(present) > 0 {
+		end = int64(present[len(present)-1].End)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	end := int64(present[len(present)-1].End)
 	t.start, t.saved, t.end = end, end, end
 	if err := t.window.slide(t.path, end, nil); err != nil {
 		return err
