@@ -19,3 +19,5 @@ A stopping egress node also waits now for the commit of a durable stream that ha
 
 **Attempt to break it,** by another model as tester. A fork's or an import's first head is `Due` too, so it read its source's unread requests and carried them out again. A fork whose host died before its first commit had always done so.
 Neither gets connections now while its only generation is its source's. Both rows of `TestAForkReadsNothingThatItsParentWasSent` failed before.
+
+**Left.** That tester also showed that a forced drain's suspension still resets them. Its order is the same as a rollback's, so the leader must mark it as `Unasked`. That has not been tried.

@@ -14,6 +14,8 @@
 
 **Wrong guess.** At first a record of over 96 bytes from the server was a reply. Go's server sends many updates in one record, so multiples of their size count as updates too.
 
+**Attempt to break it,** by another model as tester. Go's client puts a request's header in a short record, which passed before the body was held. Now only records with the exact size of updates pass; one header in thirteen has such a size. `TestARetiringNodeLetsNoHeaderOfARequestGo` shows it.
+
 **Cost.** Go's client updates every 4 KiB, so its connections with overlapping replies are ended early less often, and more of them last until `stop-timeout`.
 
 **Left.** Under TLS an update in the same record as a request cannot be seen, and an upload beside another stream's reply looks like a further request. The node has no keys, and the sizes and times are those of a harmless case.

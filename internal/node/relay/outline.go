@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 
@@ -18,9 +19,14 @@ type outline struct {
 	next   uint64
 	header [frameHeader]byte
 	known  int
+	// added is what the cipher of TLS 1.2 adds to a record, once that is known.
+	added int
 }
 
 const recordHeader, frameHeader = 5, 9
+
+// handshake is the type of a record.
+const handshake = "\x16"
 
 // A part is what a record or a frame seems to be.
 type part int
@@ -29,8 +35,9 @@ const (
 	otherPart part = iota
 	// A messagePart is of a reply, or may begin a request.
 	messagePart
-	// An updatePart may open a window.
+	// An updatePart has only window updates, and a shortPart may have one.
 	updatePart
+	shortPart
 )
 
 // scan yields the offset and the kind of each part whose header ends in p, which lies at from. It passes over bytes that it has seen.
@@ -56,7 +63,6 @@ func (o *outline) scan(from uint64, p []byte) iter.Seq2[uint64, part] {
 }
 
 func (o *outline) begin(first []byte) {
-	const handshake = "\x16"
 	switch {
 	case bytes.HasPrefix(first, []byte(handshake)):
 		o.headerSize = recordHeader
@@ -70,6 +76,10 @@ func (o *outline) begin(first []byte) {
 func (o *outline) parse() (size int, _ part) {
 	if o.headerSize == recordHeader {
 		size = int(binary.BigEndian.Uint16(o.header[3:]))
+		const finished = 16 // The last message of a handshake is the first to be encrypted.
+		if o.header[0] == handshake[0] && (size == finished+16 || size == finished+24) {
+			o.added = size - finished
+		}
 		return size, o.guess(size)
 	}
 	size = int(binary.BigEndian.Uint32(o.header[:]) >> 8)
@@ -85,22 +95,19 @@ func (o *outline) parse() (size int, _ part) {
 // guess goes by the size of a record.
 func (o *outline) guess(size int) part {
 	const (
-		updateFrame = frameHeader + 4
+		updateFrame, addedInTLS13 = frameHeader + 4, 17
 		// mixed is enough for a ping beside four updates, and most for all the updates that a server sends at once.
 		mixed, most = 96, 4 << 10
 	)
-	var empty, onlyUpdates bool
-	for _, added := range []int{16, 17, 24} { // By ChaCha20 in TLS 1.2, by TLS 1.3, and by GCM in TLS 1.2.
-		empty = empty || size == added+frameHeader
-		onlyUpdates = onlyUpdates || (size-added)%updateFrame == 0 && size < most
-	}
-	switch {
-	case empty: // Such a frame ends a request or a reply.
+	switch content := size - cmp.Or(o.added, addedInTLS13); {
+	case content == frameHeader: // Such a frame ends a request or a reply.
 		return otherPart
 	case o.fromClient && size >= leastRequest:
 		return messagePart
-	case size <= mixed || onlyUpdates:
+	case content%updateFrame == 0 && size < most:
 		return updatePart
+	case size <= mixed:
+		return shortPart
 	case o.fromClient:
 		return otherPart
 	}

@@ -61,19 +61,25 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 		}
 		f.answered = f.received()
 	}
-	rest := p
+	// A request's header can be a short record of its own. So all since the last message or update is held.
+	rest, request := p, []byte(nil)
 	for start, kind := range f.output.scan(from, p) {
-		if kind != messagePart || !f.replied.Swap(false) || !f.multiplexed || quiet == nil {
+		if request == nil {
+			request = p[max(start, from)-from:]
+		}
+		if kind == otherPart || kind == shortPart {
+			continue
+		} else if kind == updatePart || !f.replied.Swap(false) || !f.multiplexed || quiet == nil {
+			request = nil
 			continue
 		}
-		request := p[max(start, from)-from:]
 		if err := f.socket.Deliver(ctx, rest[:len(rest)-len(request)]); err != nil {
 			return err
 		}
 		if err := f.holdRequest(ctx, request, *quiet); err != nil {
 			return err
 		}
-		rest = request
+		rest, request = request, nil
 		f.replied.Store(false) // Its next record is no further request.
 	}
 	return f.socket.Deliver(ctx, rest)
@@ -87,7 +93,7 @@ func (f *farSocket) holdRequest(ctx context.Context, request []byte, quiet time.
 	ahead, from, looked, updated := f.output, f.delivered.Load(), 0, false
 	look := func(p []byte) {
 		for _, kind := range ahead.scan(from+uint64(looked), p) {
-			updated = updated || kind == updatePart
+			updated = updated || kind == updatePart || kind == shortPart
 		}
 		looked += len(p)
 	}

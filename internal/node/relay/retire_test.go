@@ -79,18 +79,20 @@ type corkedConn struct {
 	net.Conn
 	mu   sync.Mutex
 	held *bytes.Buffer
+	size uint64
 }
 
 func (c *corkedConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held != nil {
+	if c.size += uint64(len(p)); c.held != nil {
 		return c.held.Write(p)
 	}
 	return c.Conn.Write(p)
 }
 
-func (c *corkedConn) cork(on bool) {
+// cork returns how much has been written.
+func (c *corkedConn) cork(on bool) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held != nil {
@@ -99,6 +101,7 @@ func (c *corkedConn) cork(on bool) {
 	if c.held = nil; on {
 		c.held = new(bytes.Buffer)
 	}
+	return c.size
 }
 
 // The server has used up its window before the further request is made, so nothing arrives while that is held.
@@ -138,6 +141,34 @@ func TestARetiringNodeEndsNoReplyWhoseReaderIsBehind(t *testing.T) {
 				check(t, err)
 			})
 		}
+	}
+}
+
+// The request's records arrive together, as a durable actor's do.
+func TestARetiringNodeLetsNoHeaderOfARequestGo(t *testing.T) {
+	t.Parallel()
+	c := callHTTP2(t, "https", 1<<20, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = w.Write(make([]byte, 20<<10))
+	})
+	post := func(written func()) error {
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { written() }})
+		req, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(make([]byte, 2000)))
+		res, err := c.RoundTrip(req)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, res.Body)
+		return errors.Join(err, res.Body.Close())
+	}
+	check(t, post(func() {}))
+	c.egress.retiring.Store(new(100 * time.Millisecond))
+	before := c.actor.cork(true)
+	if post(func() { c.actor.cork(false) }) == nil {
+		t.Fatal("the further request was answered")
+	}
+	if _, left := c.far.Offsets(); left != before {
+		t.Errorf("%d bytes have left, of which %d are from before the request", left, before)
 	}
 }
 
