@@ -10,4 +10,6 @@
 
 To repeat the third call after a resumption was rejected: it has several steps, of which one may have acted.
 
-**Left.** A leader of an earlier release ignores both conditions. A call still fails if it meets an explicit `pause`, or if a later step of it meets the timeout.
+**A wrong guess.** I took it that an earlier leader ignores the new field. It refuses such an update, so no sandbox resumed during an upgrade, as a tester showed. The field is now sent only from version 6 (`TestAnEarlierLeaderIsSentNoSeenExpiry`).
+
+**Left.** Neither condition holds until the upgrade is over. A call still fails if it meets an explicit `pause`, or if a later step of it meets the timeout.

@@ -17,7 +17,7 @@ import (
 func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
-	c.Run("run", "--name", "a", "--", "sh", "-c", "rm -f end; until [ -e end ]; do sleep 0.05; done")
+	c.Run("run", "--name", "a", "--", "sh", "-c", "echo tree/.s* tree/* >seen; rm -f end; until [ -e end ]; do sleep 0.05; done")
 	c.Run("exec", "a", "--", "sh", "-c", "mkdir tree; touch tree/kept")
 	var begun strings.Builder
 	p := archive.NewPacker(&begun)
@@ -46,9 +46,13 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 			go c.Client().Exec(ctx, e) //nolint:errcheck // The restart ends it.
 		}
 		awaitFiles(4)
+		c.Run("exec", "a", "--", "sh", "-c", "until rm seen; do sleep 0.05; done")
 		before()
 		c.Run("restart", "a")
 		awaitFiles(1)
+		if seen := c.Run("exec", "a", "--", "sh", "-c", "until [ -s seen ]; do sleep 0.05; done; cat seen"); seen != "tree/.s* tree/kept\n" {
+			t.Errorf("the program began beside %s", seen)
+		}
 		leave()
 		end.Close()
 	}

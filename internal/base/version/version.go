@@ -50,6 +50,9 @@ const StrongCodes Version = 6
 // SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.
 const SandboxSecrets Version = 6
 
+// SeenExpiries is the first whose leaders take an update that names the expiry which it has seen.
+const SeenExpiries Version = 6
+
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 

@@ -126,9 +126,10 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	return b.inheritCommands(from)
 }
 
-// removeDrafts waits briefly for that, so that no later upload is given the pid by which a draft is named. A failure costs only room.
+// removeDrafts waits for that, as it also finishes a write in place, and so that no later upload is given the pid by which a draft is named.
+// A copy's script is the actor's own, and may never end.
 func (in *Instance) removeDrafts(ctx context.Context, undos []command.Spec) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	for _, undo := range undos {
 		if err := in.commands.RunUnseen(ctx, undo); err != nil {
@@ -137,15 +138,15 @@ func (in *Instance) removeDrafts(ctx context.Context, undos []command.Spec) {
 	}
 }
 
-// launch starts the actor's program, and after a restart the commands that remove what that has cut short.
+// launch starts the actor's program. After a restart it first removes what that has cut short.
 func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []command.Spec, head heads.Head) error {
+	in.removeDrafts(ctx, undos)
 	_, err := in.tree.Spawn(ctx, mainSession, cmd)
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
 		return builder{in.parts}.blame(ctx, err)
 	} else if err != nil {
 		return err
 	}
-	in.removeDrafts(ctx, undos)
 	if from := in.record.RestoredFrom; from > 0 {
 		note := fmt.Sprintf("restarted with the files of generation %d on %s, epoch %d", from, in.host.config.Node, head.Epoch)
 		in.event("start", "%s", note)
