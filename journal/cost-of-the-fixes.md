@@ -83,3 +83,16 @@ The first benchmark ran again with all of these fixes. In the last three runs, m
 | Longest of all agents' last pauses (ms) | 14.3, 8.1, 14.3* | 7.6, 10.8*, 10.1* |
 
 The later build's two disturbed runs are worse than the earlier build's one. So a cost on a starved machine is not ruled out.
+
+## The trial restore and the fixes beside it
+
+The same benchmark ran again, alternately. The host withheld 31 s of processor time from the first run, and under 7 s from each other.
+
+| Each run's | eef90c09 | 6dacc30c |
+|---|---|---|
+| p99 of seconds lost | 6.80, 2.73, 3.46 | 3.82, 3.33, 2.38 |
+| The same, had it died at its oldest cut | 6.81, 5.21, 4.62 | 5.03, 4.90, 4.99 |
+| Median of seconds lost | 2.10, 1.91, 2.05 | 2.16, 2.17, 2.09 |
+| Longest of all agents' last pauses (ms) | 13.8, 7.5, 8.0 | 9.8, 8.0, 6.4 |
+
+The median is higher in each pair, by 0.04 to 0.26 s. These agents make no sandbox, so none of their cuts was [tried](bugs/trial-restore.md), and a store of three nodes codes no packs.
