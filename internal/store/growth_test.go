@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -159,6 +158,12 @@ func (c *cluster) blobsSince(i int, began []time.Time) (blobs []string) {
 // Two groups become 32 while nodes crash, lose their power together, and come back empty.
 func TestGroupsSplitThroughFaults(t *testing.T) {
 	t.Parallel()
+	t.Run("a wipe follows a reboot", func(t *testing.T) { splitThroughFaults(t, false) })
+	t.Run("a wipe overtakes a reboot", func(t *testing.T) { splitThroughFaults(t, true) })
+}
+
+func splitThroughFaults(t *testing.T, overtaken bool) {
+	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
 	for i, n := range c.nodes {
 		n.cfg.Groups = 2
@@ -177,30 +182,28 @@ func TestGroupsSplitThroughFaults(t *testing.T) {
 		func() { c.crash(rng, 1) },
 		func() { c.powerOff(rng, 0, 1, 2) },
 		func() { c.powerOff(rng, 2); w.progress() },
-		func() { c.wipe(1) },
+		func() {
+			if !overtaken {
+				c.waitJoined(2)
+			}
+			c.wipe(1)
+		},
 	} {
-		if round > 0 {
+		if round > 0 && (round != 4 || !overtaken) { // No split begins while a node is down.
 			c.waitGroups(0, 2<<round)
 			time.Sleep(time.Duration(rng.IntN(500)) * time.Millisecond)
 		}
 		fault()
 		for i, n := range c.nodes {
-			if n.stop == nil {
+			if n.stop == nil && (round != 3 || !overtaken) {
 				began[i] = time.Now()
 				c.start(i)
 			}
 		}
 	}
-	admin, _ := c.operator(2)
-	c.eventually("vouch for the rebooted node if the wipe has overtaken it", func() error {
-		s, err := c.status(2)
-		if strings.HasPrefix(s.Reason, "only store-1 can tell") {
-			_, err = admin.Vouch(t.Context(), c.nodes[2].cfg.Listen)
-		} else if s.State == Joining {
-			err = errors.New(s.Reason)
-		}
-		return err
-	})
+	if overtaken {
+		c.vouch(2)
+	}
 	c.waitReady()
 	w.progress()
 	stopReading()

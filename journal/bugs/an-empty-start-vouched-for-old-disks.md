@@ -21,6 +21,7 @@ The other way round, a node that rebooted beside a dead one waited until somethi
 **A second loss.** A model as tester lost data with a node that went away while the other was stopped for its snapshot: a contact need not have run since.
 Making the contact mutual fails on paper, as both disks then name each other, exactly as after a power cut. So that exception is gone, and a reboot beside a disk that is lost needs `--vouch`. Whoever replaces the disk is there to say it.
 `TestAPowerCutWaitsForEveryDiskOrAnOperator` relied on the exception, and now demands the wait. `TestAcknowledgedWritesSurvivePowerLoss` vouches too.
+A wipe that overtakes another node's reboot also needs the operator. `TestGroupsSplitThroughFaults` has both orders, and vouches only in that one.
 
 A model as tester then found that a local `stet up` advised `--vouch` after two minutes, and stopped the nodes that were to hear it. It now says so after 10 s and leaves them running (`TestUpLeavesTheNodesRunningForAnOperatorToVouch`).
 
