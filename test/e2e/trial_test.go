@@ -107,7 +107,7 @@ func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 	if logged(c, "the store is silent") > 0 {
 		t.Skip("the store has stalled, and the follower may then be sent an untried cut")
 	}
-	c.Run("fault", "wipe", before.Node)
+	c.Run("fault", "kill", before.Node)
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > before.Epoch })
 }
 
