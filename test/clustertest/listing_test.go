@@ -13,11 +13,11 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// countListings counts the finished listings of all actors' objects, and of single actors'.
+// countListings counts the finished listings of the sixteen parts of all actors' objects, and of single actors'.
 func countListings(c *cluster) (all, single *atomic.Int64) {
 	all, single = new(atomic.Int64), new(atomic.Int64)
 	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Verb == "list" && op.Key == "data/" {
+		if op.Verb == "list" && strings.HasPrefix(op.Key, "data/") && len(op.Key) <= len("data/0") {
 			defer all.Add(1)
 		} else if op.Verb == "list" && strings.HasPrefix(op.Key, "data/") {
 			defer single.Add(1)
@@ -54,7 +54,7 @@ func TestAWorkersDeathHasOnlyTheLatelyRemovedSwept(t *testing.T) {
 	searches, _ := countListings(c)
 	c.run("a", "")
 	stray := "data/" + c.inspect("a").Id + "/1-late"
-	c.eventually("the term's first search is over", func() bool { return searches.Load() > 0 })
+	c.eventually("the term's first search is over", func() bool { return searches.Load() >= 16 })
 	check(t, c.Remove(c.ctx, "a"))
 	c.kill("w1")
 	must(c.store.Put(c.ctx, stray, []byte("pack"), blob.Condition{}))(t)
@@ -62,5 +62,5 @@ func TestAWorkersDeathHasOnlyTheLatelyRemovedSwept(t *testing.T) {
 		_, _, err := c.store.Get(c.ctx, stray)
 		return errors.Is(err, blob.ErrNotFound)
 	})
-	equal(t, searches.Load(), 1)
+	equal(t, searches.Load(), 16)
 }

@@ -59,7 +59,7 @@ func TestAnActorThatHasExpiredTakesNoUpdate(t *testing.T) {
 
 func TestARepeatedUpdateUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	for _, leaderDies := range []bool{false, true} {
+	for _, story := range []struct{ leaderDies, overtaken bool }{{false, false}, {true, false}, {true, true}} {
 		c := newCluster(t, 1, 1)
 		api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
 		c.run("a", "")
@@ -71,16 +71,19 @@ func TestARepeatedUpdateUndoesNoLaterOne(t *testing.T) {
 		c.eventually("the swap is on its way", reached)
 		leave()
 		refused(t, unanswered(), connect.CodeCanceled, "")
-		if leaderDies {
+		if story.leaderDies {
 			c.kill("c1")
 			c.start("c1")
 		}
-		c.awaitReady()
-		release()
+		if c.awaitReady(); !story.overtaken {
+			release()
+			c.eventually("the swap has landed", func() bool { return c.storedHead(c.inspect("a").Id).Spec.Lifetime == time.Hour })
+		}
 		must(c.Update(c.ctx, lifetime("a", 0)))(t)
+		release()
 
 		_, err := api.Update(c.ctx, connect.NewRequest(first))
-		if leaderDies {
+		if story.overtaken {
 			refused(t, err, connect.CodeAborted, "overtaken")
 		} else {
 			check(t, err)
