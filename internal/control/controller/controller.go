@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/e2b"
 	"github.com/stet-run/stet/internal/control/front"
 	"github.com/stet-run/stet/internal/control/index"
@@ -122,7 +123,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	})
 	link, voter := front.NewLink(clients.Controllers, db.Ready), front.NewVoter(config.Name, config.Advertise)
 	revocations := revocation.Lists{Store: store, Identity: config.Identity}
-	streams := proxy.New(proxy.Config{Leader: link, Workers: clients.Workers, Logs: logs, Repo: repo, Qualify: front.Qualify})
+	streams := proxy.New(proxy.Config{Leader: link, Workers: clients.Workers, Logs: logs, Repo: repo, Tenant: caller.Tenant, Qualify: front.Qualify})
 	handler := front.Handler(front.Config{
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
 		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,

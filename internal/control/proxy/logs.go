@@ -12,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -99,7 +98,7 @@ const maxOpening = 32
 
 // openSpace returns one space of an actor's newest generation, within its caller's share of those.
 func (s *Proxy) openSpace(ctx context.Context, head heads.Head, space string) (page.Space, error) {
-	free, err := s.opening.Await(ctx, fair.Lone(caller.Tenant(ctx)))
+	free, err := s.opening.Await(ctx, fair.Lone(s.config.Tenant(ctx)))
 	if err != nil {
 		return nil, err
 	}

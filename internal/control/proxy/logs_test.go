@@ -33,7 +33,7 @@ func TestATenantOpensOnlyItsShareOfSavedLogs(t *testing.T) {
 			<-t.Context().Done()
 			return errors.New("the test is over")
 		})
-		proxy := New(Config{Repo: repo})
+		proxy := New(Config{Tenant: caller.Tenant, Repo: repo})
 		ask := func(tenant string, calls int, want int64) {
 			for range calls {
 				go func() {

@@ -29,6 +29,8 @@ type Config struct {
 	Workers, Logs *http.Client
 	// Repo has the logs of actors that do not run.
 	Repo *snapshot.Repo
+	// Tenant returns that of a call's caller.
+	Tenant func(context.Context) string
 	// Qualify confines the names in a message that no interceptor has seen to its caller's tenant.
 	Qualify func(ctx context.Context, msg any) error
 }
