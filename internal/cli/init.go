@@ -103,7 +103,7 @@ func newCluster(controllers, stores []string, given config.File) (*config.Cluste
 		return nil, err
 	}
 	s := &c.Shared
-	s.URL, s.S3Bucket, s.S3Region = given.URL, given.S3Bucket, given.S3Region
+	s.Scheme, s.URL, s.S3Bucket, s.S3Region = "https", given.URL, given.S3Bucket, given.S3Region
 	if external {
 		s.S3Endpoints = given.S3Endpoints
 	}

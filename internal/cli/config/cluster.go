@@ -178,8 +178,8 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.Advertise = hostPort(hosts[0], WorkerPort)
 	case pki.Gateway:
 		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
-		f.Scheme = cmp.Or(f.Scheme, "https")
-		f.URL = cmp.Or(f.URL, f.Scheme+"://"+hostPort(hosts[0], GatewayPort))
+		// A cluster from before version 6 has no scheme, and has handed out URLs with http.
+		f.URL = cmp.Or(f.URL, cmp.Or(f.Scheme, "http")+"://"+hostPort(hosts[0], GatewayPort))
 	}
 	if role.IsNode() {
 		f.issued = new(f.settings(role))

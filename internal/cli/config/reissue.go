@@ -83,9 +83,6 @@ func (f *File) Inherit(path string) (kept []string, _ error) {
 			kept = append(kept, key)
 		}
 	}
-	if old.issued == nil { // A gateway from before that key may speak plain HTTP to a proxy.
-		f.Scheme = old.Scheme
-	}
 	return kept, nil
 }
 

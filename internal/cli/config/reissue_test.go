@@ -60,3 +60,24 @@ func TestAReissuedBundleKeepsItsEditsAndFollowsTheCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysSchemeIsTheClusters(t *testing.T) {
+	dir := t.TempDir()
+	c, err := NewCluster([]string{"10.0.0.1"}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	old, err := c.Issue(pki.Gateway, "g", "10.0.0.2")
+	old.issued = nil
+	if err != nil || old.URL != "http://10.0.0.2:7300" || old.Scheme != "" || WriteBundle(dir, BundlePath(dir, "g"), old) != nil {
+		t.Fatalf("a cluster without a scheme issues %s with %q: %v", old.URL, old.Scheme, err)
+	}
+	c.Shared.Scheme = "https"
+	f, err := c.Issue(pki.Gateway, "g", "10.0.0.2")
+	if err == nil {
+		_, err = f.Inherit(BundlePath(dir, "g"))
+	}
+	if err != nil || f.Scheme != "https" {
+		t.Errorf("the next bundle has the scheme %q: %v", f.Scheme, err)
+	}
+}

@@ -69,7 +69,6 @@ func (c *cluster) writeBundle(n node) error {
 	}
 	switch n.role {
 	case pki.Gateway:
-		f.Scheme = "" // Only the loopback leads to it.
 		if f.URL = c.endpoints().Gateway; f.TLSCert != "" {
 			f.URL = strings.Replace(f.URL, "http:", "https:", 1)
 		}
