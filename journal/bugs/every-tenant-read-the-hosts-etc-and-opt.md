@@ -12,4 +12,6 @@
 
 **Left.** The unlisted names are whiteouts, so a name that the host adds to `/etc` shows in running actors until their next restore. An overlay always merges its layers' roots. The alternative is a copy of the listed files at each start, which has not been built.
 
-**Test.** `TestANewRootSeesOnlyWhatIsListed`.
+**A first version** hid `/opt` in a template's copies too. In a tester's case the copy ran, but without the directory that its program worked in. Sharing now counts as the operator's consent.
+
+**Tests.** `TestANewRootSeesOnlyWhatIsListed`, `TestOnlyTheOperatorsActorsAndTheirCopiesSeeOpt`.

@@ -85,8 +85,8 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 
 func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName string, with *helpers) sandbox.Config {
 	config, actor := in.host.config, in.record.Spec
-	show := in.host.config.Show
-	if spec.Tenant(in.record.Spec.Name) == "" { // The default tenant is the operator's own.
+	show := config.Show
+	if seesOpt(actor.Name, firstName) {
 		show = append([]string{"/opt"}, show...)
 	}
 	return sandbox.Config{
@@ -95,6 +95,12 @@ func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName stri
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: show,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(firstName),
 	}
+}
+
+// seesOpt reports whether an actor is the default tenant's, which is the operator's own, or comes of one of its templates.
+// The programs in such a copy may be using the host's /opt.
+func seesOpt(name, firstName string) bool {
+	return spec.Tenant(name) == "" || firstName != "" && spec.Tenant(firstName) == ""
 }
 
 func (in builder) startSandbox(ctx context.Context, config sandbox.Config) (err error) {
