@@ -36,3 +36,38 @@ Two fixes stay although they made a case worse. The scrub that finds damaged foo
 - A rollback that finds its tenant over its quota drops the states that earlier rollbacks had left, in silence.
 - `TestARetiringNodeEndsNoReplyOfHTTP2` failed once at a load of 170. By reading, `holdRequest` takes a client that lags with its window updates for one whose replies are over.
 - No tester has tried workers whose host directories differ, early offers, `--vouch`, or late requests under real partitions.
+
+## The second set of testers
+
+These came with the trial restore and the fixes beside it. The tables above are as they stood before.
+
+| Part | Finds | Of those, caused by a fix | Still open |
+|---|---|---|---|
+| A record of 222 faults and 37,107 requests, with directed attempts | 4 | 1 | The command of a state without processes |
+| Clients, E2B and the gateway | 9 | 3 | |
+| Upgrades, exports and a recovery | 0 | | |
+| The trial restore, and workers' disks | 9 | 5 | A restore that blocks shows late |
+| The fixes to the store | 4 | 2 | |
+| The fixes to connections, with a record of 128 faults | 4 | 2 | A forced drain's resets; an upload at a retiring node |
+| The fixes to defaults and bundles | 3 | 3 | |
+| The fixes to calls and E2B; leaders, waits and hosts' directories | 3 | 2 | Unread answers fill a controller |
+
+Neither record lost acknowledged work, and no durable connection was reset or repeated an effect in 24,820 requests. The first judged 108 of 231 promises. Its pauses were 111 to 244 ms at p99, at loads of 69 to 286 on 32 cores.
+Rolling upgrades from both earlier releases undid none of 10,817 answered requests, on the build from before these fixes.
+
+**No tester has tried** the changes of keys, the encryption of earlier packs, revocation of a live node, the list of `/etc`, the 6+6 code, halts and cordons through a lost index, or a power cut that drops unsynced writes. Two testers lost most of their time to their own tools.
+
+| Weaker test | How |
+|---|---|
+| `TestAcknowledgedWritesSurvivePowerLoss`, `TestAPowerCutWaitsForEveryDiskOrAnOperator`, `TestGroupsSplitThroughFaults` | An operator vouches where the store had come back unaided. That is the fix's cost. |
+| `TestAnUploadFailsIfItsActorOfHTTP2IsLostAfterTheReply` | It has lost its body of unknown length. |
+| `TestAnExitBehindAStuckCheckpointIsRolledBack` | It forces the rollback, and ignores how the plain one ended. |
+| `TestTwoControllersFromBackupsCostNoActorAnything` | [It leaves out an order that crashes](bugs/controllers-from-backups-crash.md). It has had no second reader. |
+
+Leads:
+
+- The list of `/etc` lacks `machine-id`, `environment` and PostgreSQL's directories.
+- Blocked writes to a command hold about 1 MiB each of a worker, with no share.
+- An actor without durable connections lost 3 of 144 closed uploads, perhaps beyond the 16 MiB that a cut keeps.
+- A backup that is copied over a store's directories restores nothing, and the manual does not say to empty them.
+- A use in a sandbox's last second resumes it, which could undo a `pause` at that instant.
