@@ -160,3 +160,8 @@ At a load of 150, `stet fault restart` took over a second in seven of about twen
 ## Two volumes that removed one device
 
 `TestARestoreThatInsistsGetsItsDeviceFromASlowOlderCopy` found its device's node left, in one of 20 runs at a load of 200. It had not waited for the older volume's end. By reading, both then removed the device, and the kernel tells the second that it is gone before the node is.
+
+## A first cut that fell between two sleeps
+
+`TestAnExitBehindAStuckCheckpointIsRolledBack` gave up in 2 of 18 runs, waiting for a checkpoint that is stuck on the store. Its first cut had found no `sleep` running, so each later one failed earlier, at storing that executable.
+A `sleep` now runs before the first cut. The assertions are the same; no second reader has seen the change.
