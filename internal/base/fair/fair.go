@@ -36,17 +36,41 @@ func (p *Places) Try(name string) (free func()) { return p.TryFor(Lone(name)) }
 func (p *Places) TryFor(o Owner) (free func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	left := p.Total - p.used
-	if kept := p.Total/16 + min(left, 0); p.owned[o.Name] >= left && p.tenants[o.Tenant] >= kept {
+	if p.hasShareLocked(o) {
 		return nil
 	}
-	return p.takeLocked(o)
+	return p.takeLocked(o, 1)
+}
+
+// TryMany is TryFor for n places at once, such as the bytes of a message. They may overshoot
+// the share and so leave nothing for others, and therefore a tenant that has none is never refused.
+func (p *Places) TryMany(o Owner, n int) (free func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tenants[o.Tenant] > 0 && p.hasShareLocked(o) {
+		return nil
+	}
+	return p.takeLocked(o, n)
+}
+
+func (p *Places) hasShareLocked(o Owner) bool {
+	left := p.Total - p.used
+	return p.owned[o.Name] >= left && p.tenants[o.Tenant] >= p.Total/16+min(left, 0)
 }
 
 // Await is like TryFor, but waits for a place until ctx ends.
 func (p *Places) Await(ctx context.Context, o Owner) (free func(), _ error) {
+	return await(ctx, func() func() { return p.TryFor(o) })
+}
+
+// AwaitMany is like TryMany, but waits until ctx ends.
+func (p *Places) AwaitMany(ctx context.Context, o Owner, n int) (free func(), _ error) {
+	return await(ctx, func() func() { return p.TryMany(o, n) })
+}
+
+func await(ctx context.Context, try func() func()) (free func(), _ error) {
 	for pause := time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
-		if free = p.TryFor(o); free != nil {
+		if free = try(); free != nil {
 			return free, nil
 		}
 		if err := timers.Sleep(ctx, pause); err != nil {
@@ -59,27 +83,27 @@ func (p *Places) Await(ctx context.Context, o Owner) (free func(), _ error) {
 func (p *Places) Take(o Owner) (free func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.takeLocked(o)
+	return p.takeLocked(o, 1)
 }
 
-func (p *Places) takeLocked(o Owner) func() {
+func (p *Places) takeLocked(o Owner, n int) func() {
 	if p.owned == nil {
 		p.owned, p.tenants = map[string]int{}, map[string]int{}
 	}
-	p.owned[o.Name]++
-	p.tenants[o.Tenant]++
-	p.used++
+	p.owned[o.Name] += n
+	p.tenants[o.Tenant] += n
+	p.used += n
 	return sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.used--
-		countDown(p.owned, o.Name)
-		countDown(p.tenants, o.Tenant)
+		p.used -= n
+		countDown(p.owned, o.Name, n)
+		countDown(p.tenants, o.Tenant, n)
 	})
 }
 
-func countDown(counts map[string]int, key string) {
-	if counts[key]--; counts[key] == 0 {
+func countDown(counts map[string]int, key string, n int) {
+	if counts[key] -= n; counts[key] == 0 {
 		delete(counts, key)
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
-// A tenant may have thousands of calls. So one that holds more than its messages needs a bound of its own, and a test of that.
+// A tenant may have thousands of calls. The crowd bounds their messages, and one that holds more needs a bound of its own, and a test of that.
 var callsByBound = map[string]string{
 	"only its messages":                  "Run Inspect Checkpoint Remove Suspend Resume Fork Rollback Restart History Update ListQuotas ReadFeed GetImage ListImages RemoveImage ListCommands HoldCommand",
 	"the crowd's heavy places":           "RunArchive Exec AttachCommand " + path.Base(rpc.ContentPath),
@@ -38,7 +38,7 @@ func TestEveryCallIsClosedToATenantOrWithinItsShare(t *testing.T) {
 			return connect.NewResponse(&v1.AuthenticateResponse{Tenant: req.Msg.Secret}), nil
 		}))
 	defer leader.Close()
-	link, tenants := NewLink(leader.Client(), func() error { return nil }), newCrowd(32, 1)
+	link, tenants := NewLink(leader.Client(), func() error { return nil }), newCrowd(32, 1, 1)
 	link.SetLeader(leader.Listener.Addr().String(), nil)
 	front := link.identify(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), tenants)
 	for range 16 {

@@ -19,7 +19,9 @@ import (
 const (
 	// Tenants share usualCalls on a controller with usualMemory or less, and more on a larger one. Of each callsPerHeavy, one may be heavy.
 	usualCalls, usualMemory, callsPerHeavy = 32768, 4 << 30, 32
-	// A call holds buffers while it waits for its reader, or if it has brought heavyInput bytes: before its first answer,
+	// Of each memoryPerBulk bytes, one may be in a [bulky] request, and half of one in such an answer. Copies take up to twice as much again.
+	memoryPerBulk = 8
+	// A call holds buffers while it waits for its reader or for room, or if it has brought heavyInput bytes: before its first answer,
 	// or since it was last answered at a time when it had passed on all its input.
 	// It is heavy once heavyAfter more looks have found it so than not, and until as many have not.
 	heavyInput, heavyAfter, lookEvery = 256 << 10, 4, 250 * time.Millisecond
@@ -33,12 +35,16 @@ var (
 )
 
 // A crowd bounds the memory that tenants' calls take of a controller. Goroutines may share it.
-type crowd struct{ calls, heavy fair.Places }
+type crowd struct {
+	calls, heavy fair.Places
+	// requests and answers have a place for each byte of the [bulky] messages.
+	requests, answers fair.Places
+}
 
 // crowdFor returns the crowd of a controller with so much memory.
 func crowdFor(memory int) *crowd {
 	calls := max(usualCalls, memory/(usualMemory/usualCalls))
-	return newCrowd(calls, calls/callsPerHeavy)
+	return newCrowd(calls, calls/callsPerHeavy, max(usualMemory, memory)/memoryPerBulk)
 }
 
 // NewShares returns what holds the calls of a handler outside the front to the same bounds, with places of their own.
@@ -46,8 +52,8 @@ func NewShares() func(w http.ResponseWriter, r *http.Request, tenant string, h h
 	return crowdFor(fair.Memory()).serve
 }
 
-func newCrowd(calls, heavy int) *crowd {
-	return &crowd{fair.Places{Total: calls}, fair.Places{Total: heavy}}
+func newCrowd(calls, heavy, bytes int) *crowd {
+	return &crowd{fair.Places{Total: calls}, fair.Places{Total: heavy}, fair.Places{Total: bytes}, fair.Places{Total: bytes / 2}}
 }
 
 // serve has h serve a tenant's call. It refuses that, or later cuts it off, if the tenant has its share.
@@ -60,7 +66,9 @@ func (c *crowd) serve(w http.ResponseWriter, r *http.Request, tenant string, h h
 	defer free()
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
-	call, over, watched := &weighedCall{ResponseWriter: w, ReadCloser: r.Body}, make(chan struct{}), make(chan struct{})
+	r = r.WithContext(ctx)
+	call, over, watched := &weighedCall{ResponseWriter: w, request: r, answers: &c.answers, tenant: tenant}, make(chan struct{}), make(chan struct{})
+	call.ReadCloser = bulkBodyOf(r, &c.requests, tenant, &call.waiting)
 	go func() {
 		defer close(watched)
 		if !c.watch(call, tenant, over) {
@@ -69,7 +77,6 @@ func (c *crowd) serve(w http.ResponseWriter, r *http.Request, tenant string, h h
 		}
 	}()
 	defer func() { close(over); <-watched }() // The writer must not be used once the handler has returned.
-	r = r.WithContext(ctx)
 	if r.ContentLength != 0 {
 		r.Body = call
 	}
@@ -90,7 +97,7 @@ func (c *crowd) watch(call *weighedCall, tenant string, over <-chan struct{}) bo
 			return true
 		case <-looks.C:
 		}
-		if call.writing.Load() || max(call.unanswered.Load(), call.opening.Load()) > heavyInput {
+		if call.writing.Load() || call.waiting.Load() || max(call.unanswered.Load(), call.opening.Load()) > heavyInput {
 			weight = min(weight+1, heavyAfter)
 		} else {
 			weight = max(weight-1, 0)
@@ -110,8 +117,14 @@ func (c *crowd) watch(call *weighedCall, tenant string, over <-chan struct{}) bo
 type weighedCall struct {
 	http.ResponseWriter
 	io.ReadCloser
+	request *http.Request
+	answers *fair.Places
+	tenant  string
 	// digesting says that the handler has neither asked for more of the body nor had all of it.
-	writing, digesting, answered atomic.Bool
+	writing, waiting, digesting, answered atomic.Bool
+	// headed says that the status is settled.
+	headed  atomic.Bool
+	written atomic.Int64
 	// opening is what had been read at the first answer. A handler keeps its first message.
 	unanswered, opening atomic.Int64
 }
@@ -124,7 +137,22 @@ func (c *weighedCall) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *weighedCall) WriteHeader(status int) {
+	c.headed.Store(true)
+	c.ResponseWriter.WriteHeader(status)
+}
+
+// Write takes room for an answer's first message. A stream's further ones are small, or have places of their own.
 func (c *weighedCall) Write(p []byte) (int, error) {
+	if before := c.written.Add(int64(len(p))) - int64(len(p)); before <= headSize && len(p) > bulky {
+		free := c.answers.TryMany(fair.Lone(c.tenant), len(p))
+		if free == nil {
+			c.putOff()
+			return 0, errAnswerLater
+		}
+		defer free()
+	}
+	c.headed.Store(true)
 	if !c.answered.Swap(true) {
 		c.opening.Store(c.unanswered.Load())
 	}
@@ -136,8 +164,19 @@ func (c *weighedCall) Write(p []byte) (int, error) {
 	return c.ResponseWriter.Write(p)
 }
 
+// putOff has the client ask again. If it is too late to say why, it breaks the stream.
+func (c *weighedCall) putOff() {
+	if c.headed.Load() {
+		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // It fails only on a connection that is closed.
+		return
+	}
+	c.Header().Del("Content-Length")
+	rpc.Refuse(c.ResponseWriter, c.request, errAnswerLater)
+}
+
 // FlushError is for [http.ResponseController].
 func (c *weighedCall) FlushError() error {
+	c.headed.Store(true)
 	c.writing.Store(true)
 	defer c.writing.Store(false)
 	return http.NewResponseController(c.ResponseWriter).Flush()

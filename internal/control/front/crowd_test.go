@@ -26,7 +26,7 @@ type crowdRig struct {
 }
 
 func newCrowdRig(t *testing.T, calls, heavy int, http2 bool) *crowdRig {
-	c := &crowdRig{crowd: newCrowd(calls, heavy), t: t}
+	c := &crowdRig{crowd: newCrowd(calls, heavy, 1<<30), t: t}
 	c.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c.serve(w, r, r.URL.RawQuery, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.(http.Flusher).Flush()

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -26,7 +27,9 @@ import (
 
 const (
 	maxInputBytes = 1 << 20
-	maxSignal     = 64
+	// waitingInput is how many bytes the writes to all of a worker's commands may hold.
+	waitingInput = 256 << 20
+	maxSignal    = 64
 	// saveFor is how long the checkpoints for a durable call may keep failing.
 	saveFor = 10 * time.Second
 )
@@ -349,6 +352,11 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	if err != nil {
 		return nil, err
 	}
+	free := w.inputs.TryMany(r.owner(), proto.Size(m))
+	if free == nil {
+		return nil, rpc.Errorf(connect.CodeResourceExhausted, "too many writes wait for this actor's commands to read their input: wait for some to end")
+	}
+	defer free()
 	defer r.use()()
 	if m.Resize != nil {
 		err = c.Resize(size(m.Resize))

@@ -29,7 +29,7 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 		return nil, err
 	}
 	defer r.use()()
-	t := &tails{places: &w.tails, owner: fair.Owner{Tenant: spec.Tenant(r.Spec().Name), Name: r.ID()}}
+	t := &tails{places: &w.tails, owner: r.owner()}
 	defer t.free()
 	code, err := c.ReadSaved(ctx, command.Onlooker, command.Cursor{}, r.release, t.add)
 	if errors.Is(err, errTailsTaken) {
@@ -41,6 +41,10 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 	return connect.NewResponse(&v1.WaitCommandResponse{
 		ExitCode: int32(code), Stdout: t.stdout.bytes(), Stderr: t.stderr.bytes(), Truncated: t.gap || max(t.stdout.written, t.stderr.written) > waitOutput,
 	}), nil
+}
+
+func (r *running) owner() fair.Owner {
+	return fair.Owner{Tenant: spec.Tenant(r.Spec().Name), Name: r.ID()}
 }
 
 // A tail is a ring of waitOutput bytes, whose units are allocated as they are reached.

@@ -108,7 +108,7 @@ type worker struct {
 	news, lingers chan struct{}
 	browsers      fair.Places
 	savedReaders  fair.Places
-	tails         fair.Places
+	tails, inputs fair.Places
 	lives         *lives
 	relay         *relay.Node
 	// moves has the value of tunnel.MovedHeader for each instance that has left of late.
@@ -210,7 +210,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
 		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers}, savedReaders: fair.Places{Total: maxSavedReaders},
-		tails: fair.Places{Total: tailPlaces},
+		tails: fair.Places{Total: tailPlaces}, inputs: fair.Places{Total: waitingInput},
 	}
 	if w.leader != nil {
 		w.leader.worker.Store(w)
