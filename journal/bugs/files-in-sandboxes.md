@@ -25,4 +25,4 @@ Each test failed without its fix.
 
 - Change times in a tmpfs. No call sets one, and a tmpfs has no device whose blocks could be edited. Only setting the host's clock would do.
 - Mount ids. The kernel hands them out for the whole machine: the old kind lowest first, so another mount may hold the one that is wanted, and the new kind from a counter that never goes back.
-- Places from `telldir` in a tmpfs. They could be kept by reading each entry's offset, and using up the gaps as is done for inode numbers.
+- Places from `telldir` in a tmpfs [have since been fixed](places-in-a-tmpfs.md).

@@ -68,7 +68,7 @@ func (c *capture) statSlave(t *Terminal, master int, node *unix.Stat_t) error {
 	return unix.Fstat(int(fd), node)
 }
 
-// tmpfsCursor returns one for a half-read directory of a tmpfs. A restore keeps the order of its names, and not their positions.
+// tmpfsCursor returns one for a half-read directory of a tmpfs. A restore keeps the order of its names, but not always their positions.
 func tmpfsCursor(d *description, fd int) *Cursor {
 	const enough = 3 // The two dots, and a name.
 	var fs unix.Statfs_t

@@ -1,6 +1,7 @@
 package mounts
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -176,18 +177,13 @@ func (r *Restorer) DeleteNames() error {
 
 func (r *Restorer) deleteNamesIn(fs *FileSystem, root string) error {
 	var s script.Script
-	changed := map[string]bool{}
+	changed, renamed := map[string]bool{}, map[string]bool{}
 	for _, e := range slices.Backward(fs.Entries) {
-		n, name := fs.Nodes[e.Node], root+e.Path
 		if !e.Deleted {
-			if changed[name] {
-				n.setTimes(&s, name)
-			}
 			continue
 		}
-		changed[path.Dir(name)] = true
-		remove := uintptr(unix.SYS_UNLINK)
-		if n.is(unix.S_IFDIR) {
+		name, remove := root+e.Path, uintptr(unix.SYS_UNLINK)
+		if changed[path.Dir(name)] = true; fs.Nodes[e.Node].is(unix.S_IFDIR) {
 			remove = unix.SYS_RMDIR
 		}
 		if own, taken := fs.Names[e.Path]; taken {
@@ -197,12 +193,21 @@ func (r *Restorer) deleteNamesIn(fs *FileSystem, root string) error {
 			}
 			own = path.Dir(name) + "/" + own
 			if _, err := r.init.Call(unix.SYS_RENAMEAT2, unix.AT_FDCWD, name, unix.AT_FDCWD, own, unix.RENAME_EXCHANGE); err == nil {
-				s.Add("remove", remove, own)
-				s.Add("rename", unix.SYS_RENAME, name, own)
-				continue
+				// An empty file of its kind replaces it, which keeps the name's place for the holder.
+				empty := root + "/" + rand.Text()
+				(&Node{Mode: fs.Nodes[e.Node].Mode}).create(&s, empty)
+				s.Add("replace a deleted file", unix.SYS_RENAME, empty, own)
+				exchange(&s, name, own)
+				changed[root], renamed[own] = true, true
 			}
 		}
 		s.Add("remove", remove, name)
+	}
+	fs.reorder(&s, root, func(entry int) bool { return renamed[root+fs.Entries[entry].Path] })
+	for _, e := range fs.Entries {
+		if !e.Deleted && changed[root+e.Path] {
+			fs.Nodes[e.Node].setTimes(&s, root+e.Path)
+		}
 	}
 	_, err := s.Run(r.init)
 	return err

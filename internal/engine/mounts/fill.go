@@ -2,12 +2,7 @@ package mounts
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
-	"maps"
-	"path"
-	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -15,37 +10,15 @@ import (
 	"github.com/stet-run/stet/internal/engine/shmem"
 )
 
-// mostSkipped bounds the inode numbers that a restore uses up in one tmpfs, which takes about 3 µs each.
-const mostSkipped = 1 << 18
-
-// fill has init make the files of a new tmpfs, whose memory is then the actor's. A tmpfs numbers its
-// inodes and lists its names in the order in which they came, so the first are made in one order and renamed in another.
+// fill has init make the files of a new tmpfs, whose memory is then the actor's.
 func (r *Restorer) fill(fs *FileSystem, root string) error {
-	var s script.Script
-	prefix := root + "/" + rand.Text()
-	names := map[*Node]string{fs.Nodes[0]: root}
-	next, skipped := uint64(2), uint64(0)
-	for i, n := range slices.SortedStableFunc(slices.Values(fs.Nodes[1:]), func(a, b *Node) int { return cmp.Compare(a.Number, b.Number) }) {
-		for ; next < n.Number && skipped+n.Number-next <= mostSkipped; next, skipped = next+1, skipped+1 {
-			s.Add("use up a number", unix.SYS_MKNOD, prefix, unix.S_IFREG, 0)
-			s.Add("use up a number", unix.SYS_UNLINK, prefix)
-		}
-		names[n], next = prefix+strconv.Itoa(i), next+1
-		n.create(&s, names[n])
-	}
-	placed := map[*Node]bool{}
-	for _, e := range fs.Entries[1:] {
-		if n := fs.Nodes[e.Node]; placed[n] {
-			s.Add("link", unix.SYS_LINK, names[n], root+e.Path)
-		} else {
-			s.Add("rename", unix.SYS_RENAME, names[n], root+e.Path)
-			names[n], placed[n] = root+e.Path, true
-		}
-	}
-	if _, err := s.Run(r.init); err != nil {
+	b := fs.build(root)
+	if _, err := b.Run(r.init); err != nil {
 		return fmt.Errorf("fill a tmpfs: %w", err)
 	}
-	maps.Copy(r.names, names)
+	for i, name := range b.paths {
+		r.names[fs.Nodes[i]] = name
+	}
 	return nil
 }
 
@@ -142,16 +115,7 @@ func (r *Restorer) Reserve() error {
 func (r *Restorer) Reorder() error {
 	var s script.Script
 	for i, fs := range r.FileSystems {
-		disturbed, aside := map[string]bool{}, "/"+rand.Text()
-		for _, e := range fs.Entries {
-			name := rootOf(i) + e.Path
-			if dir := path.Dir(name); disturbed[dir] {
-				s.Add("rename", unix.SYS_RENAME, name, rootOf(i)+aside)
-				s.Add("rename", unix.SYS_RENAME, rootOf(i)+aside, name)
-			} else if fs.Nodes[e.Node].is(unix.S_IFSOCK) {
-				disturbed[dir] = true
-			}
-		}
+		fs.reorder(&s, rootOf(i), func(entry int) bool { return fs.Nodes[fs.Entries[entry].Node].is(unix.S_IFSOCK) })
 	}
 	_, err := s.Run(r.init)
 	return err

@@ -21,7 +21,7 @@ type view struct {
 var loadView = sync.OnceValues(func() (*view, error) {
 	v := &view{mount: kernel.NewQuery("mount"), entry: kernel.NewQuery("dentry"), inode: kernel.NewQuery("shmem_inode_info")}
 	v.mountFields = v.mount.Add("mnt_parent", "mnt_mountpoint", "mnt.mnt_root", "mnt.mnt_sb", "mnt_ns", "mnt_id", "mnt_mounts.next", "mnt_child.next", "mnt.mnt_flags")
-	v.entryFields = v.entry.Add("d_parent", "d_inode", "d_children.first", "d_sib.next", "d_hash.pprev", "d_name.len", "d_name.name")
+	v.entryFields = v.entry.Add("d_parent", "d_inode", "d_children.first", "d_sib.next", "d_hash.pprev", "d_name.len", "d_name.name", "d_fsdata")
 	v.short = v.entry.Add("d_shortname|d_iname")
 	attrs := []string{
 		"i_ino", "i_mode", "i_uid", "i_gid", "i_atime_sec", "i_atime_nsec", "i_mtime_sec", "i_mtime_nsec", "i_size", "i_acl", "i_default_acl", "i_link", "i_flctx",
@@ -91,6 +91,7 @@ func (r *reader) hasLostMounts(m mount) bool {
 type entry struct {
 	address, parent, inode, firstChild, sibling uint64
 	name                                        string
+	place                                       uint32 // Its position in a directory of a tmpfs, or zero.
 	deleted                                     bool
 	attrs                                       kernel.Row // Those of its inode, if readBelow has met it.
 }
@@ -108,6 +109,9 @@ func (v *view) readEntry(r *kernel.Reader, address uint64) *entry {
 	row := r.Row(v.entry, address, nil)
 	word := func(n int) uint64 { return row.Word(v.entryFields, n) }
 	e := &entry{address: address, parent: word(0), inode: word(1), firstChild: word(2), sibling: word(3), deleted: word(4) == 0 && word(0) != address}
+	if !e.deleted {
+		e.place = uint32(word(7))
+	}
 	const dentrySize = 192
 	if length, short := int(min(word(5), unix.NAME_MAX)), row.Bytes(v.short); word(6)-address < dentrySize && length <= len(short) {
 		e.name = string(short[:length])

@@ -92,6 +92,8 @@ type FileSystem struct {
 	// Nodes and Entries are what a tmpfs holds. The root comes first, and each directory before what is in it.
 	Nodes   []*Node `cbor:",omitempty"`
 	Entries []Entry `cbor:",omitempty"`
+	// Places has each entry's position in its directory, or zero. It is empty from versions before 6.
+	Places []uint32 `cbor:",omitempty"`
 	// These are by the paths of entries. Names has the last name of each deleted one that has another in its path, since
 	// that was taken. Linkable lists the files from O_TMPFILE that may yet get a name. Reserved has what fallocate has set aside.
 	Names    map[string]string      `cbor:",omitempty"`

@@ -179,6 +179,9 @@ func (t *Table) addEntry(s *system, dentry uint64, path string) {
 	}
 	s.paths[dentry], s.taken[path] = path, true
 	s.Entries = append(s.Entries, Entry{Path: path, Node: s.nodes[e.inode], Deleted: e.deleted})
+	if s != t.systems[standIns] {
+		s.Places = append(s.Places, e.place)
+	}
 }
 
 func (t *Table) readNode(s *system, dentry uint64) *Node {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
@@ -57,7 +58,7 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		if err != nil {
 			break
 		}
-		if _, err = r.init().Call(unix.SYS_LINK, string(f.Path), link); err != nil {
+		if err = r.link(f, link); err != nil {
 			err = fmt.Errorf("link %q: %w", link, err)
 		}
 	}
@@ -74,6 +75,19 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		return -1, err
 	}
 	return files[0], nil
+}
+
+// inTmpfs reports whether f is in one of a sandbox's. Its old names are then replaced and not removed, so that they keep their places.
+func (f *File) inTmpfs() bool { return mounts.Private(string(f.Path)) }
+
+// link gives f another of its names.
+func (r *Restored) link(f *File, name string) error {
+	if !f.inTmpfs() {
+		return r.init().Run(inject.NewCall(unix.SYS_LINK, string(f.Path), name))
+	}
+	root, _ := mounts.Split(name)
+	aside := root + "/" + rand.Text()
+	return r.init().Run(inject.NewCall(unix.SYS_LINK, string(f.Path), aside), inject.NewCall(unix.SYS_RENAME, aside, name))
 }
 
 // links returns the other paths of f, which may be nil.
@@ -144,7 +158,9 @@ func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
 	s.do(unix.SYS_OPEN, ".", unix.O_PATH)
 	s.do(unix.SYS_FCHDIR, s.do(unix.SYS_OPEN, dir, unix.O_PATH))
 	for _, link := range f.links() {
-		s.try(unix.SYS_UNLINK, link)
+		if !f.inTmpfs() {
+			s.try(unix.SYS_UNLINK, link)
+		}
 	}
 	s.do(unix.SYS_MKDIR, scratch, 0o700)
 	s.do(unix.SYS_CHROOT, scratch)
@@ -159,7 +175,7 @@ func (r *Restored) bindAside(fd int, name, dir string, f *File) (int, error) {
 	root, cwd, home := int(opened[0].Value), int(opened[1].Value), int(opened[2].Value)
 	bind := func() (unix.Stat_t, error) {
 		var s script
-		if f != nil { // This frees its number, just before that is needed.
+		if f != nil && !f.inTmpfs() { // This frees its number, just before that is needed.
 			s.try(unix.SYS_UNLINKAT, home, path.Base(string(f.Path)), 0)
 		}
 		s.do(unix.SYS_BIND, fd, address, len(address))

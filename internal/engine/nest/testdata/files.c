@@ -121,6 +121,56 @@ static void listed_socket(void) {
 	CHECK(count == 6);
 }
 
+// listing returns each name below a directory with its place, and its number unless it is a socket.
+static char *listing(const char *path) {
+	char *text, below[PATH_MAX];
+	FILE *out = open_memstream(&text, &(size_t){0});
+	DIR *dir = opendir(path);
+	for (struct dirent *e; (e = readdir(dir));) {
+		sprintf(below, "%s/%s", path, e->d_name);
+		fprintf(out, "%s %ld %ld\n", below, telldir(dir), e->d_type == DT_SOCK ? 0 : e->d_ino);
+		if (e->d_type == DT_DIR && *e->d_name != '.') fputs(listing(below), out);
+	}
+	closedir(dir), fclose(out);
+	return text;
+}
+
+static char *any_name(char *name) {
+	strcpy(name, ".");
+	for (int depth = rand() % 3; depth >= 0; depth--) sprintf(name + strlen(name), "/%d", rand() % (depth ? 3 : 9));
+	return name;
+}
+
+// Each tmpfs has another random history. The first ones have only the first kinds of change.
+static void places(void) {
+	char a[99], b[99];
+	enter_tmpfs(NULL);
+	for (int seed = 0; seed < 36; seed++) {
+		sprintf(a, "/mnt/%d", seed), srand(seed);
+		CHECK(!mkdir(a, 0755) && !mount("none", a, "tmpfs", 0, NULL) && !chdir(a));
+		for (int i = 0; i < 20 + 60 * (seed % 4); i++) {
+			any_name(a), any_name(b);
+			switch (rand() % (1 + seed / 4)) { // Most fail.
+			case 0: mkdir(a, 0755); break;
+			case 1: mknod(a, S_IFREG | 0644, 0); break;
+			case 2: rename(a, b); break;
+			case 3: (void)!link(a, b); break;
+			case 4: remove(a); break;
+			case 5: (void)!symlink("nowhere", a); break;
+			case 6: renameat2(AT_FDCWD, a, AT_FDCWD, b, RENAME_EXCHANGE); break;
+			case 7: create(a); break;
+			case 8: if (!mknod(a, S_IFREG, 0) && !unlink(a)) listen_at(a);
+			}
+		}
+	}
+	char *before = listing("/mnt");
+	restore_twice();
+	for (char *after = listing("/mnt"), *was; (was = strsep(&before, "\n"));) {
+		char *is = strsep(&after, "\n");
+		CHECK(!strcmp(was, is) || !dprintf(2, "%s has become %s\n", was, is));
+	}
+}
+
 static void zombies_mounts(void) {
 	enter(0, CLONE_NEWNS | CLONE_NEWPID);
 	descend();
@@ -157,6 +207,6 @@ int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"replaced_mount", replaced_mount}, {"holes", holes}, {"reserved", reserved}, {"linkable", linkable}, {"replaced", replaced},
 		{"watched", watched}, {"linked_socket", linked_socket}, {"listed_socket", listed_socket}, {"zombies_mounts", zombies_mounts},
-		{"deep_mount", deep_mount},
+		{"deep_mount", deep_mount}, {"places", places},
 	}, argv);
 }
