@@ -16,4 +16,4 @@
 
 **A first version** hid `/opt` in a template's copies too. In a tester's case the copy ran, but without the directory that its program worked in. Sharing now counts as the operator's consent.
 
-**Tests.** `TestANewRootSeesOnlyWhatIsListed`, `TestOnlyTheOperatorsActorsAndTheirCopiesSeeOpt`.
+**Tests.** `TestANewRootSeesOnlyWhatIsListed`, and those of [what the list hid](the-list-hid-what-programs-need.md).

@@ -40,7 +40,9 @@ func (a *assembly) furnish(path string) error {
 		return a.furnishImage(root)
 	}
 	if info, err := root.Lstat("." + furnished); !errors.Is(err, fs.ErrNotExist) {
-		a.listedOnly = err == nil && info.Mode() == listedOnlyMode
+		if err == nil {
+			a.viewBy(info.Mode())
+		}
 		return err
 	}
 
@@ -77,8 +79,13 @@ func (a *assembly) furnish(path string) error {
 	if err != nil {
 		return err
 	}
-	a.listedOnly = true
-	return root.WriteFile("."+furnished, nil, listedOnlyMode)
+	mode := listedOnlyMode
+	if a.Opt {
+		mode |= optBit
+	}
+	a.fresh = true
+	a.viewBy(mode)
+	return root.WriteFile("."+furnished, nil, mode)
 }
 
 // namesFile lists the host names under which a root has run, newest first.

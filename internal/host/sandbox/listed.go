@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -8,7 +9,15 @@ import (
 
 // listedOnlyMode is that of [furnished] from version 6 on. Such a root sees only what is listed of the host's /etc and /opt.
 // The programs in an older one may depend on the rest. A mode costs a restore no further block from the store.
-const listedOnlyMode = 0o400
+// With optBit it sees all of /opt, whoever has forked or imported it since.
+const listedOnlyMode, optBit fs.FileMode = 0o400, 0o040
+
+// viewBy settles what the root sees, given the mode of [furnished].
+func (a *assembly) viewBy(mode fs.FileMode) {
+	if a.listedOnly = mode&^optBit == listedOnlyMode; a.Opt || mode&optBit != 0 {
+		a.Show = append(a.Show, "/opt")
+	}
+}
 
 // listedEtc matches the names in /etc that the system's own programs and libraries need. [survey] still hides secrets among them.
 var listedEtc = strings.Fields(`

@@ -56,6 +56,11 @@ func (a *assembly) mountSystemDirs() error {
 			_ = root.MkdirAll(fmt.Sprint(".", ballast, "/", n), 0o700) // as many as there is room for
 		}
 	}()
+	if a.fresh {
+		if err := a.copyPackaged(root); err != nil {
+			return fmt.Errorf("copy the settings of the host's packages: %w", err)
+		}
+	}
 	dirs, err := a.shownDirs(root)
 	if err != nil {
 		return err

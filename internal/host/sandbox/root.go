@@ -57,8 +57,8 @@ type assembly struct {
 	sources map[string]string
 	// names are the actor's host name, and those that it has had.
 	names []string
-	// listedOnly says that the root has [listedOnlyMode].
-	listedOnly bool
+	// listedOnly says that the root has [listedOnlyMode], and fresh that this is its first start.
+	listedOnly, fresh bool
 }
 
 func (a *assembly) mountVolume() error {

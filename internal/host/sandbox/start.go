@@ -69,6 +69,8 @@ type Config struct {
 	Hide []string
 	// Show lists what a new Root sees of the host's /etc and /opt, beyond a fixed list. Hide overrides it.
 	Show []string
+	// Opt shows all of /opt. A new Root keeps that for good, since its programs may come to use it.
+	Opt bool
 	// Nests lets programs make namespaces and mounts. The caller must then judge their mounts and netlink sockets, as the engine does.
 	Nests bool
 	// Landlock lets them use that too.

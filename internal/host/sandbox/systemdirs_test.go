@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"crypto/md5"
+	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -100,4 +102,37 @@ func TestANewRootSeesOnlyWhatIsListed(t *testing.T) {
 	c.Show = nil
 	check(t, os.Chmod(c.Root+furnished, 0o600)) // As version 5 has left it.
 	sees("etc/app/a etc/app/b etc/cron.d/job etc/default/agent etc/default/locale etc/services etc/ssl/certs/a opt/other opt/tool/a")
+}
+
+func TestARootThatHasSeenOptKeepsIt(t *testing.T) {
+	t.Parallel()
+	c, opt := newConfig(t), t.TempDir()+"/opt"
+	put(t, opt+"/tool", "", 0o644)
+	runtime.LockOSThread()
+	check(t, unshareMounts())
+	check(t, unix.Mount(opt, "/opt", "", unix.MS_BIND, ""))
+	for _, c.Opt = range []bool{true, false} {
+		check(t, run(t, c, "ls /opt", "tool").Close())
+	}
+}
+
+func TestANewRootHasTheUnchangedSettingsOfPackages(t *testing.T) {
+	t.Parallel()
+	c, host := newConfig(t), t.TempDir()
+	status := "Package: db\nConffiles:\n"
+	for path, text := range map[string]string{"db/a/same": "brought", "db/edited": "SECRET", "db/hidden": "brought", "init.d/db": "brought"} {
+		put(t, host+"/etc/"+path, text, 0o755)
+		status += fmt.Sprintf(" /etc/%s %x\n", path, md5.Sum([]byte("brought")))
+	}
+	put(t, host+"/etc/db/conf.d/local", "SECRET", 0o644)
+	put(t, host+"/dpkg/status", status, 0o644)
+	put(t, host+"/dpkg/info/db:amd64.list", "/etc\n/etc/db\n/etc/db/conf.d\n/etc/db/conf.d/local\n/etc/db/edited\n", 0o644)
+	runtime.LockOSThread()
+	check(t, unshareMounts())
+	check(t, unix.Mount(host+"/dpkg", dpkgDir, "", unix.MS_BIND, ""), unix.Mount(host+"/etc", "/etc", "", unix.MS_BIND, ""))
+	c.Hide = []string{"/etc/db/hidden"}
+	for range 2 {
+		check(t, run(t, c, "cd /etc; test -x init.d/db && find db | sort; cat db/a/same", "db db/a db/a/same db/conf.d brought").Close())
+		put(t, "/etc/db/a/same", "SECRET", 0o644)
+	}
 }

@@ -85,22 +85,12 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 
 func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName string, with *helpers) sandbox.Config {
 	config, actor := in.host.config, in.record.Spec
-	show := config.Show
-	if seesOpt(actor.Name, firstName) {
-		show = append([]string{"/opt"}, show...)
-	}
 	return sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: show,
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: config.Show, Opt: spec.Tenant(actor.Name) == "",
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(firstName),
 	}
-}
-
-// seesOpt reports whether an actor is the default tenant's, which is the operator's own, or comes of one of its templates.
-// The programs in such a copy may be using the host's /opt.
-func seesOpt(name, firstName string) bool {
-	return spec.Tenant(name) == "" || firstName != "" && spec.Tenant(firstName) == ""
 }
 
 func (in builder) startSandbox(ctx context.Context, config sandbox.Config) (err error) {
