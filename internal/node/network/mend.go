@@ -59,12 +59,12 @@ func (n *Node) mendRules() error {
 		if err != nil || version == n.mended {
 			return err
 		}
-		if !n.intact(table()) || !n.intact(timeoutTable()) {
+		if !n.intact(table()) || !n.intact(timeoutTable()) || !n.setsIntact() {
 			slog.Warn("something has removed or changed a table of Stet's in nftables: putting it back")
 			err = n.installAll()
 		}
 		for slot, r := range n.restricted {
-			if !n.intact(linkTable(slot)) {
+			if !n.intact(linkTable(slot)) || len(r.named) > 0 && !holdsOnly(namedSet(slot), addressElements(r.named)) {
 				err = errors.Join(err, n.install(slot, r))
 			}
 		}
@@ -89,6 +89,16 @@ func (n *Node) commit(conn *nftables.Conn, tables ...*nftables.Table) error {
 func (n *Node) intact(t *nftables.Table) bool {
 	now, err := digestOf(t.Name)
 	return err == nil && now != digest{} && now == n.tables[t.Name]
+}
+
+// setsIntact checks the addresses in the worker's table, which no digest covers.
+func (n *Node) setsIntact() bool {
+	for _, v := range n.config.policy() {
+		if !holdsOnly(rangeSet(table(), v.name), rangeElements(v.to)) {
+			return false
+		}
+	}
+	return holdsOnly(nodeSet(), addressElements(*n.nodes.Load()))
 }
 
 // listTables returns the names of Stet's.

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -234,5 +235,38 @@ func TestTablesThatAreChangedArePutBack(t *testing.T) {
 			return nt.Reach(confined, "tcp", public, 10, time.Second) == nil && errors.Is(nt.Reach(free, "tcp", private, 10, time.Second), syscall.ECONNREFUSED)
 		})
 		must(t, node.CloseNodes(nil)) // This waits until the worker has noted its tables.
+	}
+}
+
+func TestSetsThatAreChangedArePutBack(t *testing.T) {
+	w := nt.NewWorld(t)
+	node := w.Node(t)
+	link, err := node.Connect("a", nt.Namespace(t))
+	must(t, err)
+	must(t, errors.Join(link.Restrict(nil, nt.Public, nt.Public), node.CloseNodes([]netip.Addr{nt.Public.Next()})))
+	for _, table := range []string{"stet", link.Name} {
+		list := func(flags ...string) string {
+			return nft(t, w.Host, "", append(flags, "list", "table", "inet", table)...)
+		}
+		whole := list()
+		sets := regexp.MustCompile(`set (\w+) {[^}]*elements`).FindAllStringSubmatch(whole, -1)
+		if len(sets) == 0 {
+			t.Fatal("no set in ", whole)
+		}
+		for _, set := range sets {
+			for _, change := range []string{"flush set inet %s %s", "add element inet %s %s { 8.0.0.1 }"} {
+				change = fmt.Sprintf(change, table, set[1])
+				nft(t, w.Host, change, "-f", "-")
+				must(t, node.MendRules())
+				if now := list(); now != whole {
+					t.Fatalf("after %s: %s", change, now)
+				}
+			}
+		}
+		mended := list("--handle")
+		nft(t, w.Host, "add table inet other"+table, "-f", "-")
+		if must(t, node.MendRules()); list("--handle") != mended {
+			t.Errorf("%s was whole, and has been replaced", table)
+		}
 	}
 }

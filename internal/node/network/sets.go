@@ -3,6 +3,7 @@ package network
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -24,6 +25,16 @@ func connForRanges(n int) (*nftables.Conn, error) {
 
 // addRanges adds a set of IPv4 ranges, which may overlap. It returns what matches the packets for them.
 func addRanges(conn *nftables.Conn, t *nftables.Table, name string, ranges []netip.Prefix) (exprs, error) {
+	set := rangeSet(t, name)
+	err := errors.Join(conn.AddSet(set, nil), addElements(conn, set, rangeElements(ranges)))
+	return matchDestinations(set), err
+}
+
+func rangeSet(t *nftables.Table, name string) *nftables.Set {
+	return &nftables.Set{Table: t, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
+}
+
+func rangeElements(ranges []netip.Prefix) (elements []nftables.SetElement) {
 	masked := make([]netip.Prefix, len(ranges))
 	for i, p := range ranges {
 		masked[i] = p.Masked()
@@ -40,23 +51,37 @@ func addRanges(conn *nftables.Conn, t *nftables.Table, name string, ranges []net
 			edges = append(edges, start, end)
 		}
 	}
-	var elements []nftables.SetElement
 	for i, edge := range edges {
 		if edge <= math.MaxUint32 {
 			elements = append(elements, nftables.SetElement{Key: binary.BigEndian.AppendUint32(nil, uint32(edge)), IntervalEnd: i%2 == 1})
 		}
 	}
-	set := &nftables.Set{Table: t, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
-	err := errors.Join(conn.AddSet(set, nil), addElements(conn, set, elements))
-	return matchDestinations(set), err
+	return elements
 }
 
 func addAddresses(conn *nftables.Conn, set *nftables.Set, addrs []netip.Addr) error {
+	return addElements(conn, set, addressElements(addrs))
+}
+
+func addressElements(addrs []netip.Addr) []nftables.SetElement {
 	elements := make([]nftables.SetElement, len(addrs))
 	for i, addr := range addrs {
 		elements[i].Key = addr.AsSlice()
 	}
-	return addElements(conn, set, elements)
+	return elements
+}
+
+// holdsOnly reports whether a set in the calling thread's namespace has those elements and no others.
+func holdsOnly(set *nftables.Set, elements []nftables.SetElement) bool {
+	index := func(all []nftables.SetElement) map[string]bool {
+		ends := make(map[string]bool, len(all))
+		for _, e := range all {
+			ends[string(e.Key)] = e.IntervalEnd
+		}
+		return ends
+	}
+	found, err := new(nftables.Conn).GetSetElements(set)
+	return err == nil && maps.Equal(index(found), index(elements))
 }
 
 func addElements(conn *nftables.Conn, set *nftables.Set, elements []nftables.SetElement) (err error) {
