@@ -55,6 +55,21 @@ func TestDurableConnectionsOutlastATakeoverThatNobodyAskedFor(t *testing.T) {
 	awaitAll()
 }
 
+// No worker has room until the drain has ended, so that must suspend the actor.
+func TestDurableConnectionsOutlastAForcedDrain(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	awaitAll := runConverser(t, c, &conversation{port: 7000, turns: 1 << 30, size: 1000}, &conversation{port: 8000, turns: 1 << 30, size: 1000})
+	awaitAll()
+	own := c.Inspect("a").Node
+	other := map[string]string{"worker-1": "worker-2", "worker-2": "worker-1"}[own]
+	c.Run("node", "drain", other)
+	c.Run("node", "drain", own, "--force", "--timeout=1s")
+	c.Run("node", "uncordon", other)
+	awaitGone(c, own)
+	awaitAll()
+}
+
 func TestUnreadTimestampsLeaveAConnectionDurable(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2", "--lease=5s")

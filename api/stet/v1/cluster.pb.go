@@ -1160,7 +1160,9 @@ type StopRequest struct {
 	// With MODE_SAVE: the stop is for a restart with this command. If that cannot be run, nothing is stopped.
 	RestartArgs []string `protobuf:"bytes,150,rep,name=restart_args,json=restartArgs,proto3" json:"restart_args,omitempty"`
 	// An actor whose processes cannot be saved exits, provided that its files can be.
-	OrExit        bool `protobuf:"varint,151,opt,name=or_exit,json=orExit,proto3" json:"or_exit,omitempty"`
+	OrExit bool `protobuf:"varint,151,opt,name=or_exit,json=orExit,proto3" json:"or_exit,omitempty"`
+	// Nobody has asked for the actor to rest, so its durable connections wait for its next worker.
+	Unasked       bool `protobuf:"varint,170,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1256,13 @@ func (x *StopRequest) GetRestartArgs() []string {
 func (x *StopRequest) GetOrExit() bool {
 	if x != nil {
 		return x.OrExit
+	}
+	return false
+}
+
+func (x *StopRequest) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
 	}
 	return false
 }
@@ -3362,7 +3371,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04drop\x18\x05 \x01(\bR\x04drop\x12\x16\n" +
 	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x13\n" +
 	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
-	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xe7\x02\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\x82\x03\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -3373,7 +3382,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12\x13\n" +
 	"\x04lags\x18\x82\x01 \x01(\bR\x04lags\x12\"\n" +
 	"\frestart_args\x18\x96\x01 \x03(\tR\vrestartArgs\x12\x18\n" +
-	"\aor_exit\x18\x97\x01 \x01(\bR\x06orExit\"S\n" +
+	"\aor_exit\x18\x97\x01 \x01(\bR\x06orExit\x12\x19\n" +
+	"\aunasked\x18\xaa\x01 \x01(\bR\aunasked\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +

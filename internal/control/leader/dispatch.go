@@ -85,7 +85,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		stop := &v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags, OrExit: c.OrExit}
+		stop := &v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved, Lags: c.Lags, OrExit: c.OrExit, Unasked: c.Unasked}
 		if c.Restart != nil {
 			stop.RestartArgs = c.Restart.Args
 		}

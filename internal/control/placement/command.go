@@ -78,6 +78,8 @@ type Command struct {
 	IfIdle bool
 	// OrExit lets a Stop or a ForceStop save only the files of an actor whose processes cannot be saved.
 	OrExit bool
+	// Unasked says that the actor is to run again as soon as a worker takes it.
+	Unasked bool
 	// Rest is the reason that a Suspend stores.
 	Rest spec.Rest
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.

@@ -135,7 +135,7 @@ func (s *Scheduler) steer(a *actor) {
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
 		s.noteStop(a, t, a.epoch)
 	case n.evicting():
-		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
+		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, Unasked: !s.wantsRest(a), worker: t})
 	case a.Rollback != 0 && !a.rollsBack() && !s.halted: // A restart needs only the last files.
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, RollbackID: a.RollbackID, Restart: a.Restart, OrExit: a.Restart != nil, worker: t})
 	case s.halted || a.Rollback != 0:

@@ -54,7 +54,7 @@ type Order struct {
 	ToAddress string
 	// IfIdle makes a Stop fail if the actor is busy.
 	IfIdle bool
-	// Unasked marks a Stop that no leader has sent, after which the actor may run again at once.
+	// Unasked marks a Stop or a ForceStop of an actor that nobody has asked to rest, after which the actor may run again at once.
 	Unasked bool
 	// OrExit lets a Stop or a ForceStop end an actor whose processes cannot be saved, provided that its files can be.
 	OrExit bool
