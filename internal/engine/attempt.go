@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -142,7 +143,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		}
 		return nil, err
 	}
-	cut, err := k.finish(ctx)
+	cut, err := k.finish(ctx, c.config.Stage)
 	if err == nil {
 		err = c.memory.TryRebuild(ctx, k.Memory, lineage{new(*k.Tasks)})
 	}
@@ -150,6 +151,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	cut.At, cut.Pause = at, c.longest
+	k.rest.awake = k.rest.awake || !slices.Equal(k.Descriptors.Sockets.Stranded, c.Stranded()) // The next cut may find that those bytes have left.
 	c.mayRest(&k.rest, at, k.Tasks)
 	return cut, nil
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // A capture is what one pause has read.
@@ -112,7 +113,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 }
 
 // finish completes a capture while the actor runs again.
-func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
+func (k *capture) finish(ctx context.Context, to *stage.Stage) (_ *Cut, err error) {
 	cut := &Cut{state: &k.state}
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
@@ -134,7 +135,11 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	if err := errors.Join(k.checkSegments(), k.checkCode()); err != nil {
 		return nil, err
 	}
-	cut.Spaces = slices.Concat(cut.Spaces, shared)
+	output, err := k.spillOutput(to)
+	if err != nil {
+		return nil, err
+	}
+	cut.Spaces = slices.Concat(cut.Spaces, shared, output)
 	k.CPU = k.neededFeatures()
 	cut.HostFiles, cut.Needs = k.Files.HostFiles(), k.CPU
 	if cut.State, err = cbor.Marshal(&k.state); err != nil {

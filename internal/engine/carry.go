@@ -2,10 +2,13 @@ package engine
 
 import (
 	"context"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // Carry has the cuts that follow keep the connections to the outside, until it is called with nil.
@@ -14,6 +17,40 @@ func (t *Tree) Carry(c *sockets.Carry) { t.files.Network().Carry = c }
 
 // Relay has all cuts note where the relayed connections stand. No cut may be under way.
 func (t *Tree) Relay(r sockets.Relay) { t.files.Network().Relay = r }
+
+// Strand has this and all later instances know of bytes that are [sockets.Stranded].
+func (t *Tree) Strand(remotes ...netip.AddrPort) {
+	t.files.Network().Stranded.Add(remotes...)
+	t.rest.Store(nil)
+}
+
+// Stranded returns the far ends of those.
+func (t *Tree) Stranded() []netip.AddrPort { return t.files.Network().Stranded.List() }
+
+// Continue tells the Restore that follows that the actor's own life goes on, so that it answers for what its cut has stranded.
+func (t *Tree) Continue() { t.continued = true }
+
+// spillOutput stages the connections' bytes that the state has no room for, and returns the spaces which that takes.
+func (k *capture) spillOutput(to *stage.Stage) (spaces []string, _ error) {
+	err := k.Descriptors.Sockets.Spill(func(off uint64, p []byte) error {
+		if spaces = []string{sockets.OutputSpace}; off == 0 {
+			to.Reset(sockets.OutputSpace)
+		}
+		return to.Write(sockets.OutputSpace, off, p)
+	})
+	return spaces, err
+}
+
+// receiveConnections readies a state's for its restore.
+func (t *Tree) receiveConnections(ctx context.Context, saved *sockets.State, src page.Source) error {
+	if t.continued && saved != nil {
+		t.Strand(saved.Stranded...)
+	}
+	if a := t.files.Network().Arrive; a == nil || !a.Failover {
+		return nil
+	}
+	return saved.Unspill(ctx, src)
+}
 
 // Receive has the restore that follows bring back the connections that its cut has saved: see [sockets.Arrival].
 // Of the restores of one cut that are for no failover, at most one may ever run. Unless Arrived takes the connections, they end with ctx.

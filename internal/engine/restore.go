@@ -40,6 +40,9 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 	if len(s.Sessions) > stub.Slots {
 		return fmt.Errorf("the saved state has %d sessions", len(s.Sessions))
 	}
+	if err := t.receiveConnections(ctx, s.Descriptors.Sockets, src); err != nil {
+		return err
+	}
 	src = s.repeatClockReadings(src)
 	t.cutting.Lock()
 	defer t.cutting.Unlock()

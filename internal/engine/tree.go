@@ -90,6 +90,8 @@ type Tree struct {
 	hollow   bool             // See LeaveHollow.
 	repeated bool             // See Repeat.
 
+	continued bool // See Continue.
+
 	favored sync.Map // Has the host's id of each session that has a head start.
 
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.

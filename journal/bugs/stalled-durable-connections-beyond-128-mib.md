@@ -10,4 +10,4 @@
 
 **Cost.** Such a connection sends about 200 KiB for each commit, unless it is one of the two that are widened. A cut can take 400 MiB of the worker's memory.
 
-**Left.** A program that sets `SO_SNDBUF`, or has thousands of stalled clients, can still pass the bound. Failing the checkpoint instead would never end, since only a commit lets bytes leave. No bound at all needs these bytes in a space of their own, as a state must stay under 512 MiB.
+**Left.** A program that sets `SO_SNDBUF`, or has thousands of stalled clients, can still pass the bound. Failing the checkpoint instead would never end, since only a commit lets bytes leave. No bound at all needs these bytes in a space of their own, as a state must stay under 512 MiB. [They have one now.](durable-connections-beyond-400-mib.md)

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -249,6 +254,55 @@ time.sleep(9999)`, fmt.Sprint(count))
 		t.Error("the last connection is not held back")
 	}
 	awaitOutput(c, fmt.Sprint("sent ", sum, " bytes"))
+}
+
+// The program overrides what holds it back. It has over 400 MiB waiting if the host allows buffers of 2 MiB, and otherwise over 128 MiB.
+func TestDurableConnectionsWithLargeBuffersOutliveAFailover(t *testing.T) {
+	text, err := os.ReadFile("/proc/sys/net/core/wmem_max")
+	must(t, err)
+	count := 120
+	if most, _ := strconv.Atoi(strings.TrimSpace(string(text))); most < 2<<20 {
+		count = 300
+	}
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--durable-connections", "--interval=0", "--memory=2GiB", "--", "python3", "-uc", `import os, socket, sys, time, concurrent.futures
+all = list(concurrent.futures.ThreadPoolExecutor(16).map(socket.create_connection, [("far.example", 8000)] * int(sys.argv[1])))
+print("ready")
+while not os.path.exists("go"): time.sleep(0.05)
+sent = []
+for i, s in enumerate(all):
+    s.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
+    if i > 0: s.setsockopt(socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT, 1 << 30)
+    sent.append(s.send(b"%7d" % i * 600000, socket.MSG_DONTWAIT))
+print("held back", int.from_bytes(all[0].getsockopt(socket.SOL_TCP, socket.TCP_INFO, 148)[144:], "little") < 256 << 10)
+print("sent", sum(sent), "bytes")
+for s in all: s.recv(1); s.close()
+time.sleep(9999)`, fmt.Sprint(count))
+	all := acceptAll(t, l, count)
+	awaitOutput(c, "ready")
+	c.Run("fault", "isolate", "egress-1") // So no byte leaves, and few commits are asked for.
+	c.Run("exec", "a", "--", "touch", "go")
+	awaitOutput(c, "bytes")
+	c.Checkpoint("a")
+	killHost(c)
+	c.Run("fault", "heal", "egress-1")
+	var sum atomic.Int64
+	var readers sync.WaitGroup
+	for _, far := range all {
+		readers.Go(func() {
+			_ = far.SetDeadline(time.Now().Add(3 * localtest.Patience))
+			fmt.Fprint(far, "!")
+			got, err := io.ReadAll(far)
+			if sum.Add(int64(len(got))); err != nil || len(got) < 7 || !bytes.HasPrefix(got, got[7:]) {
+				t.Errorf("a far end has %d bytes that begin with %.7q: %v", len(got), got, err)
+			}
+		})
+	}
+	readers.Wait()
+	if said := c.Run("logs", "a"); !strings.Contains(said, fmt.Sprint("held back True\nsent ", sum.Load(), " bytes")) {
+		t.Errorf("%d bytes have arrived: %s", sum.Load(), said)
+	}
 }
 
 func TestAForkReadsNothingThatItsParentWasSent(t *testing.T) {

@@ -83,16 +83,21 @@ if sys.argv[1] == "child" and os.fork() == 0:
 func TestAReplyThatWasWrittenBeforeAnExitArrives(t *testing.T) {
 	t.Parallel()
 	for name, row := range map[string]struct {
-		leaves          string
-		durable, outage bool
+		leaves                   string
+		durable, outage, restart bool
 	}{
-		"a child has the socket":            {"child", false, false},
-		"a child has that of a durable one": {"child", true, false},
-		"the store is away for long":        {"nothing", true, true},
+		"a child has the socket":            {"child", false, false, false},
+		"a child has that of a durable one": {"child", true, false, false},
+		"the store is away for long":        {"nothing", true, true, false},
+		"the worker restarts after that":    {"nothing", true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := localtest.Start(t, "--workers=1")
+			flags := []string{"--workers=1"}
+			if row.restart {
+				flags = append(flags, "--lease=5s")
+			}
+			c := localtest.Start(t, flags...)
 			c.Run("run", "--name=a", "--port=8000", fmt.Sprint("--durable-replies=", row.durable), "--", "python3", "-uc", lastReplier, row.leaves)
 			url, err := neturl.Parse(c.Inspect("a").URLs[8000])
 			must(t, err)
@@ -120,6 +125,9 @@ func TestAReplyThatWasWrittenBeforeAnExitArrives(t *testing.T) {
 			must(t, err)
 			defer res.Body.Close()
 			time.Sleep(4 * time.Second) // An exit that waits for nothing is over by now.
+			if row.restart {
+				c.Run("fault", "restart", "worker-1")
+			}
 			n, err := io.Copy(io.Discard, res.Body)
 			c.Await("a", func(a localtest.Actor) bool { return a.State == "exited" })
 			if logs := c.Run("logs", "a"); err != nil || logs != fmt.Sprintln("asked\nsent", n) {

@@ -151,6 +151,11 @@ func (in Instance) ProbeURL() string {
 
 // Post sends the node at Address the request of a pattern that names only the instance, with a body as JSON. It returns the reply's status.
 func (in Instance) Post(ctx context.Context, transport http.RoundTripper, pattern string, body any) (int, error) {
+	return in.Ask(ctx, transport, pattern, body, nil)
+}
+
+// Ask is Post, and decodes a success's body into answer, unless that is nil. An empty body leaves it alone.
+func (in Instance) Ask(ctx context.Context, transport http.RoundTripper, pattern string, body, answer any) (int, error) {
 	data, err := json.Marshal(body)
 	if err != nil {
 		return 0, err
@@ -165,7 +170,11 @@ func (in Instance) Post(ctx context.Context, transport http.RoundTripper, patter
 	if err != nil {
 		return 0, err
 	}
-	return res.StatusCode, res.Body.Close()
+	defer res.Body.Close()
+	if answer != nil && res.StatusCode == http.StatusOK && res.ContentLength != 0 {
+		err = json.NewDecoder(res.Body).Decode(answer)
+	}
+	return res.StatusCode, err
 }
 
 // ReadPost decodes the body of such a request, or else refuses that.

@@ -28,6 +28,8 @@ type Tracker struct {
 	Arrive *Arrival
 	// Arrivals is where its caller keeps what has arrived.
 	Arrivals chan []End
+	// Stranded goes into every cut.
+	Stranded Stranded
 
 	holder       nscall.Holder     // of the namespace, unless that is the sandbox's
 	failingSince time.Time         // zero after a success
@@ -47,6 +49,7 @@ type capture struct {
 	carry   *Carry
 	relayed map[uint64]End // by inode
 
+	census   census // empty if closed sockets are the caller's to look after
 	networks networks
 	state    State
 	todo     []Socket
@@ -87,10 +90,17 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	if carry != nil {
 		carry.Close() // those of an attempt that failed later on
 	}
-	relays := t.Relay != nil && !t.Relay.Empty() // Sockets that it has closed may have bytes to save.
+	var counts census
+	if t.Relay != nil && carry == nil {
+		var err error
+		if counts, err = takeCensus(sb); err != nil {
+			return nil, err
+		}
+	}
+	relays := len(counts) > 0 || t.Relay != nil && !t.Relay.Empty() // Sockets that it has closed may have bytes to save.
 	if len(socks) == 0 && !relays && (carry == nil || len(carry.Relayed) == 0) {
 		t.failingSince = time.Time{}
-		return &State{}, nil
+		return &State{Stranded: t.Stranded.List()}, nil
 	}
 	if t.fresh == nil {
 		t.fresh = map[kind][][]byte{}
@@ -98,7 +108,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	c := &capture{
 		Tracker: t, sb: sb, procs: procs, files: files, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
 		nsPids: map[pidns.HostPID]pidns.ActorPID{}, holders: map[uint64]pidns.ActorPID{}, inFlight: map[uint64]int{},
-		dumps: map[kind][]inetEntry{},
+		dumps: map[kind][]inetEntry{}, census: counts, state: State{Stranded: t.Stranded.List()},
 	}
 	for _, p := range procs {
 		c.nsPids[p.Tgid] = p.NSPid

@@ -23,6 +23,8 @@ type Relay interface {
 	Note() []byte
 	// Empty reports whether it has neither a stream nor a note.
 	Empty() bool
+	// Inside returns how many sockets it has in the actor's network namespace.
+	Inside() int
 }
 
 // A Stream is a connection that the worker relays.
@@ -32,6 +34,8 @@ type Stream struct {
 	Client        bool
 	// Durable says that the cut fails if it cannot read the socket.
 	Durable bool
+	// Owed says that the worker's socket has more than a [Goodbye] for the far end.
+	Owed bool
 	// Save describes the worker's end. If it returns nil, a restore resets the connection.
 	Save func(Position) *Relayed
 }
@@ -58,6 +62,8 @@ type Relayed struct {
 	Reset  bool
 	// Later has the cut tried again.
 	Later bool
+	// Refusal fails the cut.
+	Refusal error
 }
 
 // maxUnread bounds the unread bytes that are saved of a Stream. A program may have peeked at those. The rest can come again.
@@ -89,9 +95,14 @@ func (c *capture) saveStreams() error {
 			continue
 		}
 		failure = cmp.Or(failure, c.saveStream(s, held[at]))
-		taken[at] = len(c.state.Relayed) > before
+		if taken[at] = len(c.state.Relayed) > before; s.Client && s.Owed && held[at] == nil && !taken[at] {
+			c.state.Stranded = addStranded(c.state.Stranded, s.Remote)
+		}
 	}
-	return failure
+	if failure != nil {
+		return failure
+	}
+	return c.findStranded(taken)
 }
 
 func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
@@ -134,6 +145,8 @@ func (c *capture) saveStream(s Stream, own *tcpSocket) error {
 	})
 	if saved == nil || err != nil { // A commit would let bytes leave that it does not hold.
 		return err
+	} else if saved.Refusal != nil {
+		return saved.Refusal
 	} else if saved.Later {
 		return busy("the bytes for %v have yet to be copied", t.Remote)
 	}
@@ -173,6 +186,8 @@ func (c *capture) saveUnheld(s Stream) (err error) {
 	}
 	switch saved := s.Save(Position{Closed: !waiting}); {
 	case saved == nil:
+	case saved.Refusal != nil:
+		return saved.Refusal
 	case saved.Later:
 		return busy("closed socket at %v has yet to send its last bytes", s.Local)
 	case waiting:

@@ -20,6 +20,8 @@ func (relay) Note() []byte { return nil }
 
 func (relay) Empty() bool { return false }
 
+func (relay) Inside() int { return 0 }
+
 func (r relay) Streams(func(local, remote netip.AddrPort) bool) []sockets.Stream { return r() }
 
 // Each has its own patience, which begins when it is first asked.

@@ -48,6 +48,10 @@ type State struct {
 	// In a restore that keeps connections, they replace those in TCP that have their IDs.
 	Relayed   []*TCP `cbor:",omitempty"`
 	RelayNote []byte `cbor:",omitempty"`
+	// Spilled is more of Relayed. The Inbound of the worker's ends, of Delivered bytes each, is in [OutputSpace].
+	Spilled []*TCP `cbor:",omitempty"`
+	// Stranded has the far ends of bytes that are stranded, or would be if the actor had to go on from this cut.
+	Stranded []netip.AddrPort `cbor:",omitempty"`
 	// Nested has all but the Unix sockets of each network namespace that a program has made.
 	Nested map[nest.ID]*State `cbor:",omitempty"`
 

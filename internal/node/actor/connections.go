@@ -33,11 +33,12 @@ func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
 // receiveConnections has the restore that follows keep them, if it is for a move or a failover.
 // Durable ones also outlast a suspension that nobody has asked for. A fork or an import never gets those of its source.
 func (in *parts) receiveConnections(plan life.Plan) {
-	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); failed || plan.Head.Borrowed() && plan.From.Generation == plan.Head.Generation {
+	if head, from := plan.Head, plan.From.Generation; head.Borrowed() && from == head.Generation || head.RollbackID != 0 && from <= head.Generation {
 		return
 	}
+	in.tree.Continue()
 	unasked := plan.Due && plan.Head.Spec.DurableConnections
-	if (plan.Why != life.Resume || unasked) && (plan.Head.RollbackID == 0 || plan.From.Generation > plan.Head.Generation) {
+	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); !failed && (plan.Why != life.Resume || unasked) {
 		in.tree.Receive(in.ctx, unasked || plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
 	}
 }

@@ -27,6 +27,8 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	reason := ""
 	if code != 0 && in.ranOut() {
 		reason = ", after running out of memory"
+	} else if remotes := in.tree.Stranded(); code == 0 && len(remotes) > 0 {
+		code, reason = strandedCode, " in place of 0, as "+describeStranded(remotes)
 	}
 	in.event("exit", "exited with code %d%s", code, reason)
 	if err := errors.Join(in.awaitFrozen(ctx), in.finishPromotion(ctx)); err != nil {

@@ -62,6 +62,8 @@ type parts struct {
 	volume     *volume.Volume
 	sandbox    *sandbox.Sandbox
 	renumbered bool // Its files have other device numbers than they had.
+	// stranding is held while strandedFile is written.
+	stranding sync.Mutex
 	// mirrored is the bytes that its volume has from a mirror.
 	mirrored uint64
 	// loadsItself says that this volume fetches the rest at once, and then only checks the mirror.

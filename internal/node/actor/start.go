@@ -176,6 +176,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 	if head.Abandoned {
 		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
 	}
+	in.reportStranded()
 	if err := in.logs.Append(outlog.System, []byte(note+"\n")); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -264,15 +265,16 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 // BoundBuffers limits how much of the host's socket memory a stalled connection holds in the calling thread's
 // namespace. Linux allows 32 MiB for reading. With an egress node, it is that one which needs wide windows.
 func (n *Node) BoundBuffers(narrowSending bool) error {
-	read, write := 6<<20, 4<<20
+	read, write, unsent := 6<<20, 4<<20, math.MaxUint32
 	if n.config.Intercept {
 		read, write = 1<<20, 1<<20
 	}
 	if narrowSending {
-		write = 128 << 10
+		write, unsent = 128<<10, 128<<10 // The latter holds whatever buffer a program has asked for.
 	}
 	return errors.Join(
 		os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Append(nil, "4096 131072 ", read), 0),
+		os.WriteFile("/proc/sys/net/ipv4/tcp_notsent_lowat", fmt.Append(nil, unsent), 0),
 		os.WriteFile("/proc/sys/net/ipv4/tcp_wmem", fmt.Append(nil, "4096 16384 ", write), 0))
 }
 

@@ -61,6 +61,12 @@ func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
 	return remotes, err
 }
 
+// Held reports whether a process has the TCP socket at those addresses in an actor's namespace.
+func Held(netns *os.File, local, remote netip.AddrPort) (held bool, err error) {
+	err = visitTCP(netns, func(s *netlink.Socket, l, r netip.AddrPort) { held = held || l == local && r == remote && s.INode != 0 })
+	return held, err
+}
+
 // ResetOutward resets the connections that an actor has open to the outside. It needs CONFIG_INET_DIAG_DESTROY.
 func ResetOutward(netns *os.File) error { return resetTo(netns, func(netip.Addr) bool { return true }) }
 

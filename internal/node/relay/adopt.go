@@ -81,12 +81,14 @@ func (s *Set) adoptAt(ctx context.Context, address string) error {
 		if claims == nil {
 			return nil, nil
 		}
-		status, err := tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}.Post(ctx, s.node.egress.transport, tunnel.AdoptPattern, claims)
+		var verdicts map[string]tunnel.Verdict // It lacks the streams that were judged before, or have been forgotten. Version 5 sends none.
+		status, err := tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}.Ask(ctx, s.node.egress.transport, tunnel.AdoptPattern, claims, &verdicts)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", tunnel.ErrNoHost, err)
 		} else if status != http.StatusOK { // One of an earlier release says 404.
 			return nil, tunnel.ErrReset
 		}
+		s.heed(verdicts)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for stream := range claims {
@@ -101,6 +103,24 @@ func (s *Set) adoptAt(ctx context.Context, address string) error {
 		return r.Err
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// heed resets a connection that cannot go on at once, and so before the thaw. The program could otherwise write its last bytes and close, and never learn of it.
+func (s *Set) heed(verdicts map[string]tunnel.Verdict) {
+	for _, c := range s.list() {
+		verdict, judged := verdicts[c.Stream]
+		if !judged || verdict == tunnel.Continue {
+			continue
+		}
+		if c.doomed.Store(true); verdict == tunnel.Reset {
+			s.strand(c)
+			s.mu.Lock()
+			if s.carry == nil { // Nothing may use the sockets during a last cut.
+				c.socket.reset()
+			}
+			s.mu.Unlock()
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -99,7 +100,8 @@ func (e *egress) removeLocked(a *egressActor, c *anchored) {
 }
 
 // settle stops the streams of an actor that pick chooses. Those with a claim are then judged for the instance of that epoch, and the others reset.
-func (e *egress) settle(a *egressActor, epoch uint64, claims map[string]tunnel.Claim, pick func(*anchored) bool) {
+// It returns the verdicts.
+func (e *egress) settle(a *egressActor, epoch uint64, claims map[string]tunnel.Claim, pick func(*anchored) bool) map[string]tunnel.Verdict {
 	a.settling.Lock()
 	defer a.settling.Unlock()
 	var picked []*anchored
@@ -121,11 +123,13 @@ func (e *egress) settle(a *egressActor, epoch uint64, claims map[string]tunnel.C
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	verdicts := map[string]tunnel.Verdict{}
 	for _, c := range picked {
 		verdict := tunnel.Reset
 		if claim, claimed := claims[c.Stream]; claimed && a.conns[c.Stream] == c {
 			standing := c.anchor.Standing()
 			verdict = c.anchor.Adopt(claim)
+			verdicts[c.Stream] = verdict
 			e.counts.verdicts[verdict].Add(1)
 			slog.Info("judged a connection", "actor", c.Actor, "epoch", epoch, "remote", c.Remote, "verdict", verdict, "claim", claim, "standing", standing)
 		}
@@ -138,22 +142,23 @@ func (e *egress) settle(a *egressActor, epoch uint64, claims map[string]tunnel.C
 		c.caller = epoch
 		e.serveLocked(a, c, longPatience)
 	}
+	return verdicts
 }
 
 // admit reports whether an instance may connect. Once it has claimed all that it
 // has inherited, the other connections of earlier ones are reset before it is heard.
-func (e *egress) admit(id string, epoch uint64, claimsAll bool, claims map[string]tunnel.Claim) bool {
+func (e *egress) admit(id string, epoch uint64, claimsAll bool, claims map[string]tunnel.Claim) (verdicts map[string]tunnel.Verdict, admitted bool) {
 	e.mu.Lock()
 	a := e.actorLocked(id)
 	if a.idle = time.Now(); claimsAll {
 		a.floor = max(a.floor, epoch)
 	}
-	admitted := epoch >= a.floor
+	admitted = epoch >= a.floor
 	e.mu.Unlock()
 	if admitted && claimsAll {
-		e.settle(a, epoch, claims, func(c *anchored) bool { return c.caller < epoch && epoch == a.floor })
+		verdicts = e.settle(a, epoch, claims, func(c *anchored) bool { return c.caller < epoch && epoch == a.floor })
 	}
-	return admitted
+	return verdicts, admitted
 }
 
 func (e *egress) serveDismiss(_ http.ResponseWriter, req *http.Request) {
@@ -163,7 +168,13 @@ func (e *egress) serveDismiss(_ http.ResponseWriter, req *http.Request) {
 
 func (e *egress) serveAdopt(rw http.ResponseWriter, req *http.Request) {
 	var claims map[string]tunnel.Claim
-	if id, epoch := caller(req); tunnel.ReadPost(rw, req, &claims) && !e.admit(id, epoch, true, claims) {
+	if !tunnel.ReadPost(rw, req, &claims) {
+		return
+	}
+	id, epoch := caller(req)
+	if verdicts, admitted := e.admit(id, epoch, true, claims); admitted {
+		_ = json.NewEncoder(rw).Encode(verdicts) // A worker that misses them finds out by its calls.
+	} else {
 		rw.WriteHeader(http.StatusGone)
 	}
 }

@@ -120,6 +120,8 @@ type conn struct {
 	mayReturn func(context.Context) bool
 	// passedOver, unless nil, is when its gateway first opened another stream during the present wait.
 	passedOver atomic.Pointer[time.Time]
+	// doomed says that its verdict lets no more output leave.
+	doomed atomic.Bool
 	// waiting says that it has no session.
 	waiting atomic.Bool
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stet-run/stet/internal/node/network"
 )
 
-// A cut saves all that waits on durable connections, up to maxOutput. So an actor that has many is held back sooner on each.
+// A cut saves all that waits on durable connections, and fails beyond Node.maxOutput. So an actor that has many is held back sooner on each.
 
 // Beyond maxRoomy durable connections of an actor, the worker's socket for each further one has a narrowBuffer, and the actor's sockets grow less.
 const maxRoomy, narrowBuffer = 64, 64 << 10

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // This file tells cuts where the connections stand, and their anchors what has been committed.
@@ -18,8 +20,6 @@ import (
 const (
 	// maxNoted bounds the connections in one cut, and so its pause, unless they are durable.
 	maxNoted = maxOutbound
-	// maxOutput bounds the bytes that one cut saves of durable connections. Further ones outlive a failover only if theirs have left.
-	maxOutput = 400 << 20
 	// A program that has closed a socket cannot be told of a reset. So of maxClosed other connections whose
 	// sending it has ended a cut saves the output too, up to maxLastBytes in all.
 	maxClosed, maxLastBytes = 64, 16 << 20
@@ -32,17 +32,24 @@ const (
 // Empty implements sockets.Relay.
 func (s *Set) Empty() bool { return s.Note() == nil && len(s.list()) == 0 }
 
+// Inside implements sockets.Relay.
+func (s *Set) Inside() int {
+	return len(slices.DeleteFunc(s.list(), func(c *conn) bool { return !c.inside }))
+}
+
 // Streams implements sockets.Relay.
 func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []sockets.Stream) {
 	if s.endsWithCut() {
-		return nil
+		return unsaved(s.owing(has))
 	}
 	s.awaitJoins(has)
+	s.unsaved.Store(nil)
 	type candidate struct {
 		*conn
 		active int64
 	}
 	var all, closed []candidate
+	owed := s.owing(has)
 	conns, sharing := s.list(), map[[2]netip.AddrPort]int{}
 	for _, c := range conns {
 		sharing[c.atActor]++
@@ -61,7 +68,7 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 		slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.active, a.active) })
 		return all[:min(len(all), n)]
 	}
-	k := &cut{set: s, moment: s.actor.Moment(), room: maxOutput, deadline: time.Now().Add(drawPatience)}
+	k := &cut{set: s, moment: s.actor.Moment(), room: s.node.maxOutput, deadline: time.Now().Add(drawPatience)}
 	if s.hold != HoldAll {
 		all, closed, k.room = latest(all, maxNoted), latest(closed, maxClosed), maxLastBytes
 	}
@@ -69,8 +76,30 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
 	for _, c := range all {
 		streams = append(streams, sockets.Stream{
-			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound, Durable: c.durable,
+			Local: c.atActor[0], Remote: c.atActor[1], Client: c.Role == outbound, Durable: c.durable, Owed: owed[c.conn],
 			Save: func(p sockets.Position) *sockets.Relayed { return k.save(c.conn, p) },
+		})
+		delete(owed, c.conn)
+	}
+	return append(streams, unsaved(owed)...)
+}
+
+// owing returns the connections that the program has closed, and whose bytes would be missed. A set that is paused has none, as the cut carries all.
+func (s *Set) owing(has func(local, remote netip.AddrPort) bool) map[*conn]bool {
+	owed, running := map[*conn]bool{}, s.isRunning()
+	for _, c := range s.list() {
+		if running && !has(c.atActor[0], c.atActor[1]) && c.owed() {
+			owed[c] = true
+		}
+	}
+	return owed
+}
+
+// unsaved returns streams that only tell a cut of those.
+func unsaved(owed map[*conn]bool) (streams []sockets.Stream) {
+	for c := range owed {
+		streams = append(streams, sockets.Stream{
+			Local: c.atActor[0], Remote: c.atActor[1], Client: true, Owed: true, Save: func(sockets.Position) *sockets.Relayed { return nil },
 		})
 	}
 	return streams
@@ -142,6 +171,8 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	case p.Closed && end == nil: // Its kernel may be waiting to repeat a packet.
 		if c.closing = cmp.Or(c.closing, time.Now()); time.Since(c.closing) < durablePatience {
 			return &sockets.Relayed{Later: true}
+		} else if c.durable {
+			k.set.unsaved.Store(new(fmt.Sprintf("a failover would reset its connection at %v, whose socket no process has", c.atActor[0])))
 		}
 		return nil
 	case !p.Closed && (end != nil && !p.Ended || read > delivered || written < c.socket.received()): // Another socket has taken its addresses.
@@ -150,8 +181,16 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 		return nil
 	}
 	if c.durable || p.Ended && k.set.savesLastBytes(c) {
-		if saved.Output, saved.Later = k.output(c.socket, written, p.Unsent); saved.Later {
-			return saved
+		var err error
+		switch saved.Output, err = k.output(c.socket, written, p.Unsent); {
+		case errors.Is(err, ErrLater):
+			return &sockets.Relayed{Later: true}
+		case errors.Is(err, errNoRoom) && c.durable:
+			return &sockets.Relayed{Refusal: tracee.Unsupported("over %d MiB that durable connections have yet to send", k.set.node.maxOutput>>20)}
+		case err != nil && c.durable: // A refusal would never end, as only a commit lets the urgent byte leave.
+			k.set.unsaved.Store(new(fmt.Sprintf("a failover would reset its connection at %v: %v", c.atActor[0], err)))
+		case err != nil && p.Closed:
+			return nil
 		}
 	}
 	r.Kept, r.Delivered, r.At = written-uint64(len(saved.Output)), read, counters{}

@@ -110,3 +110,24 @@ func TestTheEndOfAnInstanceEndsTheWaitOfAForwarder(t *testing.T) {
 	set.End(false)
 	expectReset(t, far, longPatience/8)
 }
+
+// The generation lacks bytes that had yet to leave. The set is not started, as the actor has yet to be thawed.
+func TestARestoredProgramCannotWriteToAConnectionThatIsLost(t *testing.T) {
+	_, worker := leftWaiting(t.Context(), t)
+	node, err := Open(worker)
+	check(t, err)
+	defer node.Close()
+	l := listen(t)
+	toActor, err := net.Dial("tcp", l.Addr().String())
+	check(t, err)
+	program, err := l.Accept()
+	check(t, err)
+	defer program.Close()
+	fd, err := release(toActor)
+	check(t, err)
+	note := record{Role: outbound, Stream: "stream", Actor: "a", Epoch: 1, Forwarder: worker.Egress[0], Egress: true, Kept: 9, Vouched: new(uint64(9))}
+	set := node.NewSet("a", 2, silentActor{}, HoldNone, []sockets.End{{FD: fd, Note: note.encode()}})
+	defer set.End(false)
+	check(t, set.adoptAt(t.Context(), worker.Egress[0]))
+	expectReset(t, program, longPatience/4)
+}

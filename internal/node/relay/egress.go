@@ -191,7 +191,8 @@ func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 			return tunnel.ErrRefused
 		case e.stopping.Err() != nil:
 			return ErrLater
-		case !e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless), nil):
+		}
+		if _, admitted := e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless), nil); !admitted {
 			return tunnel.ErrReset
 		}
 		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})

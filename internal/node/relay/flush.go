@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -19,6 +20,28 @@ const flushPatience = 30 * time.Second
 // Owes reports whether a far end has yet to get the last bytes of a connection whose sending the actor has ended.
 func (s *Set) Owes() bool {
 	return slices.ContainsFunc(s.list(), func(c *conn) bool { return c.socket.owes() })
+}
+
+// owed reports whether the socket has bytes for a far end that would be missed.
+func (c *conn) owed() bool {
+	kept, _ := c.socket.Offsets()
+	return c.Role == outbound && c.socket.received() > kept+sockets.Goodbye
+}
+
+// strand tells the actor of a connection that a fault is about to end, if that loses bytes and the program has closed it.
+func (s *Set) strand(c *conn) {
+	if !c.owed() {
+		return
+	}
+	var held bool
+	netns, err := s.actor.NetNS()
+	if err == nil {
+		defer netns.Close()
+		held, err = network.Held(netns, c.atActor[0], c.atActor[1])
+	}
+	if err == nil && !held { // Otherwise the instance is ending.
+		s.actor.Strand(c.Remote)
+	}
 }
 
 func (s *Set) list() []*conn {
@@ -34,8 +57,8 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 	s.joining.Unlock()
 	err := b.Flush(ctx, netns)
 	for _, c := range b.conns {
-		if d := c.held; d != nil && err != nil {
-			d.overdue.Store(d.held.Load())
+		if d := c.held; d != nil {
+			d.overdue.Store(err != nil && d.held.Load())
 		}
 	}
 	return err

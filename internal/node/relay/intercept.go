@@ -69,10 +69,12 @@ func (n *Node) intercepted(a *network.Attempt) {
 	a.Decline()
 }
 
-// Hindrance returns why the actor cannot connect, if an operator must act, or "".
+// Hindrance returns what keeps durable connections from being made or saved, or "".
 func (s *Set) Hindrance() string {
 	if address := s.oldEgress.Load(); address != nil {
 		return "its durable connections wait for an egress node that can keep them: upgrade the one at " + *address
+	} else if why := s.unsaved.Load(); why != nil {
+		return *why
 	}
 	return ""
 }

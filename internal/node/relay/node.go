@@ -49,6 +49,8 @@ type Node struct {
 	backlogs *fair.Places
 	// copies are for the durable ones whose output is kept from cut to cut.
 	copies fair.Places
+	// maxOutput bounds the output that one cut saves of an actor's durable connections.
+	maxOutput uint64
 	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -72,6 +74,7 @@ func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}, pasts: map[instance]past{}}
 	n.places.Total = fair.OpenFiles() / 4            // Each takes two, so half are left for all else.
 	n.backlogs = tunnel.Backlogs(fair.Memory() / 32) // It is half of what new actors leave free.
+	n.maxOutput = uint64(max(fair.Memory()/8, 1<<30))
 	n.copies.Total = max(fair.Memory()/64, 512<<20) / usualOutput
 	var found []held
 	if config.Dir != "" {

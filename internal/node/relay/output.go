@@ -1,6 +1,9 @@
 package relay
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // A cut saves the bytes that have yet to leave, of each durable connection and of some that have ended.
 // Those of a stalled one are the same in cut after cut,
@@ -37,9 +40,14 @@ func (s *socket) closeCopy() {
 	s.copied.closed = true
 }
 
-// output returns the bytes before written that the peer has yet to acknowledge, or none if the cut has no room for them.
-// Unsent gives the last of those that the stopped actor's own socket has. Later asks for another attempt.
-func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []byte, later bool) {
+var (
+	errNoRoom = errors.New("the cut has no room for its bytes")
+	errUrgent = errors.New("this kernel does not show what follows an urgent byte")
+)
+
+// output returns the bytes before written that the peer has yet to acknowledge.
+// Unsent gives the last of those that the stopped actor's own socket has. ErrLater asks for another attempt.
+func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []byte, _ error) {
 	s.mu.Lock() // So no packet is caused, which would disturb a send queue that is being read.
 	defer s.mu.Unlock()
 	o, size := &s.copied, written-s.kept
@@ -49,14 +57,14 @@ func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []
 		o.free = k.set.node.copies.TryFor(k.set.owner)
 	}
 	if size > k.room {
-		return nil, false
+		return nil, errNoRoom
 	}
 	k.room -= size
 	all = o.data[min(s.kept-o.from, uint64(len(o.data))):]
 	all = all[:min(uint64(len(all)), size)]
 	missing := int(size) - len(all)
 	if o.free != nil && missing >= leastKept && k.copied >= pauseOutput {
-		return nil, true
+		return nil, ErrLater
 	}
 	k.copied += missing
 	// Bytes only move from the tail to the head, so a tail that is read first meets the head.
@@ -66,11 +74,24 @@ func (k *cut) output(s *socket, written uint64, unsent func(int) []byte) (all []
 	}
 	all = slices.Grow(all, missing)[:size]
 	copy(all[len(all)-len(tail):], tail)
-	if head := all[len(all)-missing : len(all)-len(tail)]; len(head) > 0 && s.peekLocked(head, written-uint64(missing)) < len(head) {
-		return nil, false
+	if head := all[len(all)-missing : len(all)-len(tail)]; len(head) > 0 && !s.peekAllLocked(head, written-uint64(missing)) {
+		return nil, errUrgent
 	}
 	if o.free != nil {
 		o.from, o.data = s.kept, all
 	}
-	return all, false
+	return all, nil
+}
+
+// peekAllLocked reports whether it has filled p. A peek stops at an urgent byte, and only one that begins there goes on.
+func (s *socket) peekAllLocked(p []byte, offset uint64) bool {
+	n := s.peekLocked(p, offset)
+	if n < len(p) {
+		s.seeks = true
+		for more := 1; more > 0 && n < len(p); n += more {
+			more = s.peekLocked(p[n:], offset+uint64(n))
+		}
+		s.seeks, _ = false, s.seek(-1) // It fails only where the others have.
+	}
+	return n == len(p)
 }

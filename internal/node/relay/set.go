@@ -41,6 +41,8 @@ type Actor interface {
 	SaveMoment(ctx context.Context, moment uint64) error
 	// AwaitSaved raises saved, before which every moment is committed, as soon as it can.
 	AwaitSaved(ctx context.Context, saved *uint64) error
+	// Strand is that of package actor.
+	Strand(remote netip.AddrPort)
 }
 
 // A Set is the relayed connections of one instance. Goroutines may share it.
@@ -64,6 +66,8 @@ type Set struct {
 	asking atomic.Bool
 	// oldEgress, unless nil, is the address of an egress node whose release has kept the last durable connection from being made.
 	oldEgress atomic.Pointer[string]
+	// unsaved, unless nil, names a durable connection that the last cut has had to leave out.
+	unsaved atomic.Pointer[string]
 	// handshakes has a channel that is closed once a connection is completed, by the addresses of the actor's socket.
 	handshakes sync.Map
 	// joining is held for reading while a connection of the actor's is completed.
@@ -158,13 +162,11 @@ func (s *Set) addLocked(c *conn) {
 		}
 	}
 	mode := tunnel.Plain
-	switch {
-	case c.Base == nil || c.Role == outbound && !c.Egress:
-		return
-	case c.Egress:
+	if c.atActor = c.socket.atPeer(); c.Egress {
 		mode, c.atActor = tunnel.Retained, [2]netip.AddrPort{netip.AddrPortFrom(network.Address, c.Port), c.Remote}
-	default:
-		c.atActor = c.socket.atPeer()
+	}
+	if c.Base == nil || c.Role == outbound && !c.Egress {
+		return
 	}
 	if s.hold == HoldAll {
 		mode, c.durable = tunnel.Durable, true
@@ -235,11 +237,21 @@ func (s *Set) Start() {
 func (s *Set) startLocked(c *conn, wait time.Duration) {
 	var dial dialer
 	if c.Role == outbound {
-		dial = func(ctx context.Context, last error) (net.Conn, error) { return s.callForwarder(ctx, c, last) }
+		dial = func(ctx context.Context, last error) (net.Conn, error) {
+			transport, err := s.callForwarder(ctx, c, last)
+			// A far end's own reset comes within a session. A restored stream may have been forgotten after a good end.
+			if s.ctx.Err() == nil && (errors.Is(err, errAbandoned) || errors.Is(err, tunnel.ErrReset) && last != nil) {
+				s.strand(c)
+			}
+			return transport, err
+		}
 	}
 	c.start(s.ctx, wait, dial, func(err error) {
 		if errors.Is(err, tunnel.ErrPaused) && !c.socket.isBroken() {
 			return
+		}
+		if c.doomed.Load() && s.ctx.Err() == nil {
+			s.strand(c)
 		}
 		if errors.Is(err, errAbandoned) && c.Role == outbound {
 			slog.Warn("reset a connection whose forwarder is gone", "actor", s.id, "remote", c.Remote, "forwarder", c.Forwarder)

@@ -62,6 +62,7 @@ func newSocket(fd int, kept, delivered uint64) (*socket, error) {
 		s.file.Close()
 		return nil, err
 	}
+	_ = s.seek(-1) // The last worker may have died within a peek. A kernel that lacks the option refuses it.
 	return s, nil
 }
 

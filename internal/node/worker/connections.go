@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"net/netip"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
@@ -15,6 +16,7 @@ type cutter interface {
 	AwaitPause(context.Context)
 	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
 	Relay(sockets.Relay)
+	Strand(netip.AddrPort)
 	MeterRelay(func() (sent, received uint64))
 }
 
@@ -24,6 +26,13 @@ var _ cutter = (*actor.Instance)(nil)
 func (r *running) AwaitPause(ctx context.Context) {
 	if in, ok := r.Instance.(cutter); ok {
 		in.AwaitPause(ctx)
+	}
+}
+
+// Strand implements relay.Actor.
+func (r *running) Strand(remote netip.AddrPort) {
+	if in, ok := r.Instance.(cutter); ok {
+		in.Strand(remote)
 	}
 }
 

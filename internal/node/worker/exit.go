@@ -2,8 +2,39 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
+
+// flushAll outlasts an outage of the store, as the exit's commit would. Durable bytes that are left for
+// after that commit outlive no restart and no death, so only those of an actor that cannot be saved are.
+func (l *lives) flushAll(ctx context.Context, r *running) {
+	const outages = 3 // What the program has left running may have bytes held at every look.
+	r.flush(ctx)
+	for range outages {
+		if r.connections.Overdue() == nil {
+			return
+		}
+		for !l.storeAnswers(ctx, r.ID()) && r.ctx.Err() == nil && timers.Sleep(ctx, saveAgain) == nil {
+		}
+		_, err := r.Checkpoint(ctx, "")
+		if _, unsavable := errors.AsType[*life.CaptureError](err); unsavable || ctx.Err() != nil || r.ctx.Err() != nil {
+			return
+		}
+		r.flush(ctx)
+	}
+}
+
+func (l *lives) storeAnswers(ctx context.Context, id string) bool {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, err := l.worker.repo.Heads.Get(ctx, id)
+	return err == nil || errors.Is(err, heads.ErrNotFound)
+}
 
 // recordExit commits a program's exit, and then sends the durable replies that no checkpoint had let through.
 func (r *running) recordExit(ctx context.Context, commit func() error) error {

@@ -102,7 +102,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		res.Cut, res.Err = r.lastCut(ctx, s, l.peers.beside(s.Address, s.ID))
 	case life.Fence:
 		if s.Flush {
-			r.flush(ctx)
+			l.flushAll(ctx, r)
 		}
 		res.Err = r.Fence(ctx)
 	case life.Commit:

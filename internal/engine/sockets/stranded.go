@@ -1,0 +1,104 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// Bytes are stranded if their outbound connection ends with them unsent, after the program has closed it. No call can tell it of that.
+
+const (
+	// Goodbye is the most that a client sends only to end a connection, as those of TLS and HTTP/2 do. So few bytes do not count.
+	Goodbye = 128
+	// maxStranded is how many far ends are named.
+	maxStranded = 8
+)
+
+// A Stranded lists the far ends of stranded bytes. The zero value is empty, and goroutines may share it.
+type Stranded struct {
+	mu      sync.Mutex
+	remotes []netip.AddrPort
+}
+
+// Add lists more.
+func (s *Stranded) Add(remotes ...netip.AddrPort) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remotes = addStranded(s.remotes, remotes...)
+}
+
+// List returns them.
+func (s *Stranded) List() []netip.AddrPort {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.remotes)
+}
+
+func addStranded(all []netip.AddrPort, more ...netip.AddrPort) []netip.AddrPort {
+	for _, remote := range more {
+		if len(all) < maxStranded && !slices.Contains(all, remote) {
+			all = append(all, remote)
+		}
+	}
+	return all
+}
+
+// A census has how many TCP sockets of each family are listening or connected in an actor's namespace, closed ones included.
+type census map[int]int
+
+func takeCensus(sb *sandbox.Sandbox) (census, error) {
+	counts := census{}
+	return counts, sb.InProc(func(dir string) error {
+		for family, suffix := range map[int]string{unix.AF_INET: "", unix.AF_INET6: "6"} {
+			text, err := os.ReadFile(dir + "/net/sockstat" + suffix)
+			if errors.Is(err, fs.ErrNotExist) { // The host has no IPv6.
+				continue
+			}
+			var n int
+			_, number, _ := strings.Cut(string(text), "TCP"+suffix+": inuse ")
+			if _, errNumber := fmt.Sscan(number, &n); errNumber != nil {
+				return fmt.Errorf("count TCP sockets: %w", errors.Join(err, errNumber))
+			} else if n > 0 {
+				counts[family] = n
+			}
+		}
+		return nil
+	})
+}
+
+// findStranded notes the closed sockets whose bytes a restore would lack. It takes the slow look only if the census has a socket that nobody holds.
+func (c *capture) findStranded(saved map[tuple]bool) error {
+	held := c.Relay.Inside()
+	for _, t := range c.tcp {
+		held += count(t.info.State != closed)
+	}
+	if held == c.census[unix.AF_INET]+c.census[unix.AF_INET6] {
+		return nil
+	}
+	for family := range c.census {
+		request := inetRequest(family, unix.IPPROTO_TCP)
+		native.PutUint32(request[4:], 1<<finWait1|1<<closing|1<<lastAck)
+		replies, err := c.diag.query(request, unix.NLM_F_DUMP)
+		if err != nil {
+			return err
+		}
+		for _, m := range replies {
+			if e, err := parseInet(m); err != nil {
+				return err
+			} else if e.inode == 0 && !e.inside() && e.out > Goodbye && !saved[e.tuple] {
+				c.state.Stranded = addStranded(c.state.Stranded, e.remote)
+			}
+		}
+	}
+	return nil
+}

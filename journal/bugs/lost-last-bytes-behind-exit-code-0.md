@@ -1,0 +1,29 @@
+# Bytes that a program had sent and closed were lost behind exit code 0
+
+**Found by** models as testers. There were three causes.
+
+## A restored program wrote to a connection that was lost
+
+An actor uploaded to a slow reader through hosts' deaths, and 3 of 144 uploads that it had closed without an error were reset. The guess was the 16 MiB that a cut saves of closed connections. That was wrong: in a repetition all 5 of 369 had begun in one epoch, and were closed in the next.
+
+The egress node had judged them before the thaw, but the worker learnt of that only by a call after it. Meanwhile the program put its last megabyte into the empty buffers, and closed. The node now answers with its verdicts, and the worker resets before the thaw. Then 0 of 373 were lost, in 14 deaths.
+
+`TestARestoredProgramCannotWriteToAConnectionThatIsLost` shows it.
+
+## Nothing can deliver them
+
+A direct connection dies with its host, and any other with its egress node. Each cut now names the closed outbound connections whose bytes it lacks. A restore from it, or the loss of a forwarder, gives an `unsent` event and turns a later exit code 0 into 74.
+
+It is unknown whether they arrived between the cut and the death, so the code errs towards failure. Up to 128 bytes do not count, or the goodbye of TLS would fail jobs that have had their answers. A far end that itself resets, or takes nothing for 30 s, changes no code, as on any host.
+
+`TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection` and `TestLostLastBytesFollowTheirActorAndNoFork` show it, and `TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut` is their control.
+
+**Cost.** Each pause reads `sockstat`. If that counts a socket which nobody holds, the pause also walks the host's TCP table, which took `ss` about 3 ms for each family.
+
+**Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of.
+
+## A restart in the second flush
+
+After 30 s without the store, durable bytes were sent only after the exit's commit, and a restart of the worker then reset them. The first flush now outlasts the outage. The second remains for an actor whose leftover processes cannot be saved.
+
+The row "the worker restarts after that" of `TestAReplyThatWasWrittenBeforeAnExitArrives` shows it.

@@ -1,0 +1,114 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+// The program fills so many connections at once and closes them. It exits with 0 once the file go is there.
+const closer = `
+import os, select, socket, sys, time
+all = [socket.create_connection(("far.example", 8000)) for _ in range(int(sys.argv[1]))]
+while ready := select.select([], all, [], 1)[1]:
+    for s in ready: s.send(bytes(65536), socket.MSG_DONTWAIT)
+for s in all: s.close()
+print("closed")
+while not os.path.exists("go"): time.sleep(0.05)`
+
+func runCloser(t *testing.T, c *localtest.Cluster, count int) []net.Conn {
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--", "python3", "-uc", closer, fmt.Sprint(count))
+	all := acceptAll(t, l, count)
+	awaitOutput(c, "closed")
+	return all
+}
+
+func acceptAll(t *testing.T, l net.Listener, count int) (all []net.Conn) {
+	for range count {
+		far, err := l.Accept()
+		must(t, err)
+		t.Cleanup(func() { far.Close() })
+		all = append(all, far)
+	}
+	return all
+}
+
+func expectExit(t *testing.T, c *localtest.Cluster, name string, want int) {
+	t.Helper()
+	c.Await(name, func(a localtest.Actor) bool {
+		_, _ = c.Try("exec", name, "--", "touch", "go") // The program may exit first.
+		return a.State == "exited"
+	})
+	if got := *c.Inspect(name).ExitCode; got != want {
+		t.Errorf("%s has exited with %d, want %d: %s", name, got, want, c.Run("events", name))
+	}
+}
+
+func TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection(t *testing.T) {
+	t.Parallel()
+	dies := func(c *localtest.Cluster) { c.Checkpoint("a"); killHost(c) }
+	for name, row := range map[string]struct {
+		direct bool
+		count  int
+		fault  func(*localtest.Cluster)
+	}{
+		"direct":                {true, 1, dies},
+		"more than a cut saves": {false, 30, dies},
+		"during the flush": {true, 1, func(c *localtest.Cluster) {
+			_, _ = c.Try("exec", "a", "--", "touch", "go") // The program may exit first.
+			before := c.Inspect("a")
+			c.Await("a", func(a localtest.Actor) bool { return a.Generation > before.Generation+1 })
+			c.Run("fault", "kill", before.Node)
+		}},
+		"its egress node dies": {false, 1, func(c *localtest.Cluster) {
+			must(t, syscall.Kill(c.Node("egress-1").Pid, syscall.SIGKILL))
+			c.Await("a", func(localtest.Actor) bool { return strings.Contains(c.Run("events", "a"), "may not have reached") })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, "--workers=2", "--lease=5s", fmt.Sprint("--direct=", row.direct))
+			all := runCloser(t, c, row.count)
+			row.fault(c)
+			for _, far := range all {
+				go io.Copy(io.Discard, far) //nolint:errcheck // The exit waits for those that were saved.
+			}
+			expectExit(t, c, "a", 74)
+		})
+	}
+}
+
+func TestLostLastBytesFollowTheirActorAndNoFork(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
+	runCloser(t, c, 1)
+	c.Checkpoint("a")
+	killHost(c)
+	c.Run("fault", "restart", c.Inspect("a").Node)
+	c.AwaitReady()
+	c.Run("suspend", "a")
+	c.Run("resume", "a")
+	c.Run("fork", "a", "b")
+	expectExit(t, c, "a", 74)
+	expectExit(t, c, "b", 0)
+}
+
+func TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
+	far := runCloser(t, c, 1)[0]
+	c.Checkpoint("a")
+	_, err := io.Copy(io.Discard, far)
+	must(t, err)
+	must(t, far.Close()) // That acknowledges all at once.
+	c.Checkpoint("a")
+	killHost(c)
+	expectExit(t, c, "a", 0)
+}
