@@ -259,7 +259,7 @@ func TestSetsThatAreChangedArePutBack(t *testing.T) {
 				nft(t, w.Host, change, "-f", "-")
 				must(t, node.MendRules())
 				if now := list(); now != whole {
-					t.Fatalf("after %s: %s", change, now)
+					t.Fatalf("after %s: %s\nwant %s", change, now, whole)
 				}
 			}
 		}

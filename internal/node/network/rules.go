@@ -94,8 +94,9 @@ func (n *Node) installRules(old *nftables.Table) error {
 	redirect := chain("dns", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, *nftables.ChainPriorityNATDest)
 	rule = chain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, *nftables.ChainPriorityFilter)
 	rule(crowded, refuse)
-	for proto, port := range map[byte]uint16{unix.IPPROTO_UDP: dns.udpPort, unix.IPPROTO_TCP: dns.tcpPort} {
-		port := binary.BigEndian.AppendUint16(nil, port)
+	ports := map[byte]uint16{unix.IPPROTO_UDP: dns.udpPort, unix.IPPROTO_TCP: dns.tcpPort}
+	for _, proto := range []byte{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
+		port := binary.BigEndian.AppendUint16(nil, ports[proto])
 		redirect(fromActor, toGateway, matchProto(proto), matchTransport(2, 0, 53),
 			exprs{&expr.Immediate{Register: 1, Data: port}, &expr.Redir{RegisterProtoMin: 1}})
 		rule(fromActor, toGateway, matchProto(proto), matchTransport(2, port...), accept)
