@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -139,13 +140,23 @@ func TestAnActorThatAnswersFirstGetsTheWholeUploadInEachPairOfProtocols(t *testi
 
 func TestAnUploadFailsIfItsActorOfHTTP2IsLostAfterTheReply(t *testing.T) {
 	untilData := func(_ *http2.Framer, frame http2.Frame) bool { return frame.Header().Type != http2.FrameData }
-	res, body := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(untilData, ":status", "202")), 4*tunnel.Window) //nolint:bodyclose // The test's end does.
-	if _, err := io.ReadFull(res.Body, make([]byte, 2)); err != nil {
-		t.Fatal(err)
-	}
-	go body.Write(make([]byte, 4*tunnel.Window)) //nolint:errcheck // The reply shows its failure.
-	if _, err := io.ReadAll(res.Body); err == nil {
-		t.Error("the stream has ended in good order")
+	for _, size := range []int64{4 * tunnel.Window, -1} {
+		gateway, began := frontOf(t, 2, answerFirstInHTTP2(untilData, ":status", "202")), time.Now()
+		res, body := postByHTTP2(t, gateway, size) //nolint:bodyclose // The test's end does.
+		if _, err := io.ReadFull(res.Body, make([]byte, 2)); err != nil {
+			t.Fatal(err)
+		}
+		written := make(chan error, 1)
+		go func() { _, err := body.Write(make([]byte, 4*tunnel.Window)); written <- err }()
+		// A two-way stream's reply ends by itself once its upload has stood still for endHold.
+		if _, err := io.ReadAll(res.Body); err == nil && (size >= 0 || time.Since(began) < endHold) {
+			t.Errorf("with the length %d, the stream has ended in good order", size)
+		}
+		if size < 0 && <-written == nil {
+			if _, err := body.Write(make([]byte, 16*tunnel.Window)); err == nil {
+				t.Error("the upload has been taken")
+			}
+		}
 	}
 }
 
@@ -165,9 +176,11 @@ func TestAnActorOfHTTP2IsLeftToEndAConnectionThatHasCarriedAnUpload(t *testing.T
 }
 
 func TestAStatusOfGRPCEndsACallWhoseClientCouldSendOn(t *testing.T) {
-	res, _ := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(ignore, ":status", "200", "grpc-status", "0")), 1) //nolint:bodyclose // The test's end does.
-	if reply, err := io.ReadAll(res.Body); string(reply) != "ok" || err != nil {
-		t.Errorf("%q, %v", reply, err)
+	for _, size := range []int64{1, -1} {
+		res, _ := postByHTTP2(t, frontOf(t, 2, answerFirstInHTTP2(ignore, ":status", "200", "grpc-status", "0")), size) //nolint:bodyclose // The test's end does.
+		if reply, err := io.ReadAll(res.Body); string(reply) != "ok" || err != nil {
+			t.Errorf("%q, %v", reply, err)
+		}
 	}
 }
 
