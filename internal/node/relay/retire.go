@@ -21,6 +21,10 @@ const (
 	leastCredit = 32 << 10
 	// quietShare is the part of the time to stop for which a connection must be silent, and stallShare the part of that which shows a stall.
 	quietShare, stallShare = 20, 10
+	// A held request is looked at in each holdStep. Records are of one flight unless flightSteps lie between them.
+	holdStep, flightSteps = 10 * time.Millisecond, 5
+	// A client that has sent uploadFlights without a reply between them is uploading.
+	uploadFlights = 8
 )
 
 var errRetired = reason("its egress node is stopping, and a further request has begun")
@@ -35,6 +39,20 @@ type dialogue struct {
 	output, input outline
 	// replied says that input has had a messagePart since output last had one. The window updates for an upload are none.
 	replied atomic.Bool
+	// flights counts those of the output's messages since the last that followed a reply, and sentAt is when the last was delivered.
+	flights int
+	sentAt  time.Time
+}
+
+// sending notes a messagePart of the output. It reports whether that follows a reply, and whether that has come during an upload.
+func (d *dialogue) sending() (replied, uploading bool) {
+	if replied, uploading = d.replied.Swap(false), d.flights >= uploadFlights; replied {
+		d.flights = 0
+	} else if time.Since(d.sentAt) >= flightSteps*holdStep {
+		d.flights++
+	}
+	d.sentAt = time.Now()
+	return replied, uploading
 }
 
 func (f *farSocket) Peek(p []byte, offset uint64) int {
@@ -69,46 +87,78 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 		}
 		if kind == otherPart || kind == shortPart {
 			continue
-		} else if kind == updatePart || !f.replied.Swap(false) || !f.multiplexed || quiet == nil {
+		}
+		var replied, uploading bool
+		if kind == messagePart {
+			replied, uploading = f.sending()
+		}
+		if !replied || !f.multiplexed || quiet == nil {
 			request = nil
 			continue
 		}
 		if err := f.socket.Deliver(ctx, rest[:len(rest)-len(request)]); err != nil {
 			return err
 		}
-		if err := f.holdRequest(ctx, request, *quiet); err != nil {
+		if err := f.holdRequest(ctx, request, *quiet, uploading); err != nil {
 			return err
 		}
 		rest, request = request, nil
 		f.replied.Store(false) // Its next record is no further request.
 	}
-	return f.socket.Deliver(ctx, rest)
+	if request == nil || !f.replied.Load() || !f.multiplexed || quiet == nil {
+		return f.socket.Deliver(ctx, rest)
+	}
+	err := f.socket.Deliver(ctx, rest[:len(rest)-len(request)])
+	if err == nil && f.bodyFollows(ctx, from+uint64(len(p)), *quiet) {
+		err = f.holdRequest(ctx, request, *quiet, f.flights >= uploadFlights)
+		f.replied.Store(false)
+	}
+	if err != nil {
+		return err
+	}
+	return f.socket.Deliver(ctx, request)
+}
+
+// bodyFollows reports whether the output from an offset on soon has a message before any update, so that the records before it may be its header.
+func (f *farSocket) bodyFollows(ctx context.Context, from uint64, quiet time.Duration) bool {
+	ahead, looked := f.output, 0
+	for waited := time.Duration(0); waited < quiet/stallShare/stallShare && timers.Sleep(ctx, holdStep) == nil; waited += holdStep {
+		p := tunnel.Following(ctx, looked)
+		for _, kind := range ahead.scan(from+uint64(looked), p) {
+			if kind == messagePart || kind == updatePart {
+				return kind == messagePart
+			}
+		}
+		looked += len(p)
+	}
+	return false
 }
 
 // holdRequest holds the next bytes to deliver. It returns errRetired once no input has come for quiet, and the actor has all. The client's window updates
 // wait behind the request. So it returns nil if the silence may be for want of those, and a later request gets another try.
 // How much had arrived before the hold says nothing of the server's credit, since the client may have been behind by its whole window.
-func (f *farSocket) holdRequest(ctx context.Context, request []byte, quiet time.Duration) error {
-	const step = 10 * time.Millisecond
+// It also returns nil if a client that was uploading sends another flight, and so goes on with that.
+func (f *farSocket) holdRequest(ctx context.Context, request []byte, quiet time.Duration, uploading bool) error {
 	ahead, from, looked, updated := f.output, f.delivered.Load(), 0, false
-	look := func(p []byte) {
+	look := func(p []byte) (message bool) {
 		for _, kind := range ahead.scan(from+uint64(looked), p) {
-			updated = updated || kind == updatePart || kind == shortPart
+			updated, message = updated || kind == updatePart || kind == shortPart, message || kind == messagePart
 		}
 		looked += len(p)
+		return message
 	}
 	look(request)
 	first := f.received()
 	// Silence is counted in steps, so that a stall of this node is none.
-	for input, silent := first, time.Duration(0); timers.Sleep(ctx, step) == nil; silent += step {
+	for input, silent, steps := first, time.Duration(0), 1; timers.Sleep(ctx, holdStep) == nil; silent, steps = silent+holdStep, steps+1 {
 		kept, _ := f.Offsets()
 		if now := f.received(); now > input || kept < now && !updated {
 			input, silent = now, 0
 		}
-		look(tunnel.Following(ctx, looked-len(request)))
+		message := look(tunnel.Following(ctx, looked-len(request)))
 		starved := updated || looked > len(request) && input-first >= leastCredit // An update can share its record with a request.
 		switch {
-		case starved && silent > quiet/stallShare:
+		case starved && silent > quiet/stallShare, uploading && message && steps >= flightSteps:
 			return nil
 		case silent > quiet:
 			return errRetired

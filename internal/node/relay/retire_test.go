@@ -250,3 +250,82 @@ func TestARetiringNodeEndsNoReplyOfHTTP2(t *testing.T) {
 		})
 	}
 }
+
+func readAndReply(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	_, _ = w.Write(make([]byte, 2000))
+}
+
+// upload begins one, and tells how it has ended.
+func (c http2Call) upload(t *testing.T) (io.WriteCloser, <-chan error) {
+	body, w := io.Pipe()
+	done := make(chan error, 1)
+	go func() {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, c.url, body)
+		req.Header.Set("Key", strings.Repeat("~", 150)) // So the header's record is neither an update nor a message.
+		res, err := c.RoundTrip(req)
+		if err == nil {
+			err = res.Body.Close()
+		}
+		done <- err
+	}()
+	return w, done
+}
+
+func TestARetiringNodeEndsNoSteadyUploadAtAnotherStreamsReply(t *testing.T) {
+	t.Parallel()
+	answer, pieces := make(chan struct{}), make(chan struct{}, 1<<10)
+	c := callHTTP2(t, "https", 1<<20, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			<-answer
+		}
+		for _, err := io.CopyN(io.Discard, r.Body, 1000); err == nil; _, err = io.CopyN(io.Discard, r.Body, 1000) {
+			pieces <- struct{}{}
+		}
+		readAndReply(w, r)
+	})
+	body, done := c.upload(t)
+	send := func() { _, _ = body.Write(make([]byte, 1000)); time.Sleep(2 * flightSteps * holdStep) }
+	go func() {
+		defer close(answer)
+		for range uploadFlights + 2 {
+			time.Sleep(flightSteps * holdStep)
+			send()
+			<-pieces
+		}
+	}()
+	poll, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url, nil)
+	res, err := c.RoundTrip(poll)
+	check(t, err)
+	_, err = io.Copy(io.Discard, res.Body)
+	check(t, errors.Join(err, res.Body.Close()))
+	for c.egress.retiring.Store(new(5 * time.Second)); len(pieces) == 0 && len(done) == 0; {
+		send()
+	}
+	check(t, errors.Join(body.Close(), <-done))
+}
+
+func TestARetiringNodeLetsNoHeaderGoAheadOfItsBody(t *testing.T) {
+	t.Parallel()
+	c := callHTTP2(t, "https", 1<<20, readAndReply)
+	first, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url, nil)
+	res, err := c.RoundTrip(first)
+	check(t, err)
+	_, err = io.Copy(io.Discard, res.Body)
+	check(t, errors.Join(err, res.Body.Close()))
+	c.egress.retiring.Store(new(time.Hour))
+	before := c.actor.cork(false)
+	body, _ := c.upload(t)
+	defer body.Close()
+	for c.actor.cork(false) == before {
+		time.Sleep(time.Millisecond)
+	}
+	for range 2 {
+		time.Sleep(200 * time.Millisecond)
+		_, err = body.Write(make([]byte, 2000))
+		check(t, err)
+	}
+	if _, left := c.far.Offsets(); left > before {
+		t.Errorf("%d bytes of the request have left", left-before)
+	}
+}
