@@ -1,6 +1,6 @@
 # Generations without processes
 
-A model as tester found both.
+A model as tester found all three.
 
 ## An import kept the old processes' needs
 
@@ -11,5 +11,16 @@ It now clears both, as a fork and a rollback do. `TestAMadeUpFileIsRefusedAlthou
 
 After `restart -- ./two` and a rollback to before it, the files that a later rollback leaves start `./two`, which they lack. Another rollback or restart mends the actor, and nothing is lost.
 
-That is open, and no fix was tried. A head has one command. It would need one for each run of kept generations, in its encrypted part, and a rollback would then change what a plain `restart` runs.
-`left-state-runs-another-program.sh` shows it.
+A head had one command. It now also lists the earlier ones, each with its kept generations, in its encrypted part, and forgets one with the last of those. A rollback, fork or export takes its generation's.
+So a plain `restart` after a rollback runs the program that was brought back, and `inspect` shows that.
+
+**Not chosen.** The command in the manifest: a restart's own generation shares the manifest of the one before.
+
+**Cost.** Each commit writes the earlier commands again while their generations are kept. Beyond 1 MiB of them, a restart with another is refused. Generations from before this change have the actor's last command.
+
+**Tests.** `TestEachGenerationKeepsItsCommand` and `TestAHeadHoldsOnlySoManyCommands`. The tester's script passes on a local cluster.
+
+## An undone restart made its cut younger
+
+The way back committed the old state with the present time. For an actor whose instance had been lost, its age and the next event of that loss then understated what was gone.
+The trial now keeps the cut's time. The difference goes into `lag`, so that history is not retired early. `TestAnUndoneRestartKeepsTheDateOfItsCut` fails without that.

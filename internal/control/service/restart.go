@@ -80,6 +80,9 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string,
 	if err := spec.ValidateCommand(args, h.Spec.Env); err != nil && len(args) > 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := h.CheckCommand(args); err != nil && len(args) > 0 {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "restart %s: %w", h.Spec.Name, err)
+	}
 	if len(args) > 0 && !slices.Equal(args, h.Spec.Args) || (spec.Restart{Args: h.Spec.Args}).Long() {
 		err = checkVersion(r.term, version.Trials, "a restart with another command, or a very long one,") // An older worker would drop the way back.
 	}

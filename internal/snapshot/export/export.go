@@ -58,6 +58,7 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.V
 		Version: max(v, version.Named), Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
 		Generation: k.Generation, CutAt: g.Manifest.CutAt, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, Afresh: k.Afresh,
 	}
+	header.Spec.Args = h.CommandOf(k.Generation)
 	header.Spec.Name, header.Spec.URLSecret, header.Spec.RequestID = spec.Bare(h.Spec.Name), "", ""
 	generations := []*packstore.Generation{g}
 	if h.Spec.Image != "" {

@@ -59,6 +59,9 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 			return Head{}, err
 		}
 	}
+	if parent.Has(source) { // A repetition may find only its pin.
+		actor.Args = parent.CommandOf(source.Generation)
+	}
 	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: holder, Recovery: parent.Recovery, Needs: m.Needs, Footprint: m.Footprint, Generation: max(source.Generation, m.Generation) - 1}
 	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
 	if from := spec.Tenant(parent.Spec.Name); from != spec.Tenant(actor.Name) {

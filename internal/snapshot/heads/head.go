@@ -80,6 +80,8 @@ type Head struct {
 	Wishes []Wish `json:"wishes,omitempty"`
 	// Updates names the last few changes of Spec that users have made, oldest first. An older release drops them.
 	Updates []string `json:"updates,omitempty"`
+	// Commands are those of the kept generations that have another than Spec.
+	Commands []Command `json:"commands,omitempty"`
 	// Trial is set from a restart until its program is known to have started.
 	Trial *Trial `json:"trial,omitempty"`
 	// Losses are the last few times that it went back, oldest first.
@@ -124,7 +126,7 @@ type Kept struct {
 	Generation uint64    `json:"generation"`
 	Name       string    `json:"name,omitempty"`
 	CutAt      time.Time `json:"cut_at"`
-	// Lag is by how much the clock that gave CutAt was behind most of the cluster's.
+	// Lag is by how much the clock that gave CutAt was behind most of the cluster's. After an undone restart it also has the cut's age then.
 	Lag      time.Duration `json:"lag,omitempty"`
 	Manifest format.Ref    `json:"manifest"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.

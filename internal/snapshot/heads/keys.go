@@ -18,14 +18,16 @@ type privateSpec struct {
 	URLSecret string   `json:"url_secret,omitempty"`
 	// TrialArgs are those of [Trial].
 	TrialArgs []string `json:"trial_args,omitempty"`
+	// Commands are those of [Head].
+	Commands []Command `json:"commands,omitempty"`
 }
 
 func privateOf(h *Head) privateSpec {
-	return privateSpec{slices.Clone(h.Spec.Args), slices.Clone(h.Spec.Env), h.Spec.URLSecret, h.Trial.args()}
+	return privateSpec{slices.Clone(h.Spec.Args), slices.Clone(h.Spec.Env), h.Spec.URLSecret, h.Trial.args(), h.Commands}
 }
 
 func (p privateSpec) into(h *Head) {
-	h.Spec.Args, h.Spec.Env, h.Spec.URLSecret = p.Args, p.Env, p.URLSecret
+	h.Spec.Args, h.Spec.Env, h.Spec.URLSecret, h.Commands = p.Args, p.Env, p.URLSecret, p.Commands
 	if h.Trial != nil {
 		h.Trial = new(*h.Trial) // Copies of a head share it.
 		h.Trial.Args = p.TrialArgs
@@ -34,7 +36,8 @@ func (p privateSpec) into(h *Head) {
 
 func (p privateSpec) isOf(h *Head) bool {
 	a := h.Spec
-	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret && slices.Equal(p.TrialArgs, h.Trial.args())
+	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret && slices.Equal(p.TrialArgs, h.Trial.args()) &&
+		slices.EqualFunc(p.Commands, h.Commands, Command.equal)
 }
 
 // Encrypted reports whether the actor has keys.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
 )
@@ -14,10 +15,11 @@ type Trial struct {
 	// Restarts counts the newest wishes that it covers. One that follows an untried restart keeps that one's way back.
 	Restarts int      `json:"restarts"`
 	Args     []string `json:"args,omitempty"`
-	// Afresh, Final and Memory describe the generation before.
-	Afresh bool  `json:"afresh,omitempty"`
-	Final  bool  `json:"final,omitempty"`
-	Memory int64 `json:"memory,omitempty"`
+	// CutAt, Afresh, Final and Memory describe the generation before.
+	CutAt  time.Time `json:"cut_at,omitzero"`
+	Afresh bool      `json:"afresh,omitempty"`
+	Final  bool      `json:"final,omitempty"`
+	Memory int64     `json:"memory,omitempty"`
 	// Rests and Rest are those of [spec.Restart].
 	Rests bool      `json:"rests,omitempty"`
 	Rest  spec.Rest `json:"rest,omitempty"`
@@ -67,7 +69,7 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 			return target, nil, fmt.Errorf("it has never been saved: %w", ErrNotFound)
 		}
 		trial := Trial{
-			Args: h.Spec.Args, Afresh: target.Afresh, Final: target.Final, Memory: h.Footprint.Memory,
+			Args: h.Spec.Args, CutAt: target.CutAt, Afresh: target.Afresh, Final: target.Final, Memory: h.Footprint.Memory,
 			Epoch: h.Epoch, ExitCode: h.ExitCode, Abandoned: h.Abandoned, RollbackID: h.RollbackID, Losses: h.Losses,
 		}
 		if h.Trial != nil {
@@ -76,7 +78,8 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 		if trial.Restarts++; r.Rests {
 			trial.Rests, trial.Rest = true, r.Rest
 		}
-		h.Spec.Args, target.Afresh, target.Final = r.Args, true, false
+		h.setCommand(r.Args)
+		target.Afresh, target.Final = true, false
 		return target, &trial, nil
 	})
 }
@@ -94,6 +97,9 @@ func (t *Table) UndoRestart(ctx context.Context, seen Head) (Head, error) {
 		if err := t.commitAgain(ctx, h, Kept{Manifest: h.Latest().Manifest, Afresh: was.Afresh, Final: was.Final, Template: h.Latest().Template}); err != nil {
 			return err
 		}
+		if k := &h.Kept[len(h.Kept)-1]; !was.CutAt.IsZero() { // It holds that instant, but history ages from this one.
+			k.CutAt, k.Lag = was.CutAt, k.agreed().Sub(was.CutAt)
+		}
 		h.Due, h.Rest, h.ExitCode, h.RollbackID = h.Due && !was.Rests, was.Rest, was.ExitCode, was.RollbackID
 		// A worker that has died during the trial may have run the program, so that loss stays.
 		later := slices.DeleteFunc(slices.Clone(h.Losses), func(l Loss) bool { return l.Requested() || l.Epoch <= was.Epoch })
@@ -110,7 +116,7 @@ func (h *Head) endTrial() *Trial {
 	for i := range tried {
 		tried[i].Undone = true
 	}
-	h.Spec.Args, h.Trial = trial.Args, nil
+	h.Spec.Args, h.Commands, h.Trial = trial.Args, h.commandsBut(trial.Args), nil
 	return trial
 }
 

@@ -127,6 +127,7 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 			next.Version = max(next.Version, version.Head.Stamp(version.Encrypted))
 		}
 		next.stamp()
+		next.dropCommands()
 		err := next.encryptSpec()
 		if err != nil {
 			return cur, err

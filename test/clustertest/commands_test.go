@@ -1,0 +1,80 @@
+package clustertest
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
+)
+
+func TestEachGenerationKeepsItsCommand(t *testing.T) {
+	t.Parallel()
+	for _, keys := range [][]keyring.Key{nil, clusterKeys} {
+		c := newClusterWith(t, keys, 1, 1)
+		id := must(c.Run(c.ctx, specOf("a", "secret-0"), "", nil))(t).Id
+		var generations []uint64
+		for i := range 3 {
+			generations = append(generations, must(c.Checkpoint(c.ctx, "a", fmt.Sprint("l", i)))(t))
+			must(c.Restart(c.ctx, "a", fmt.Sprint("secret-", i+1)))(t)
+			must(c.Suspend(c.ctx, "a"))(t)
+			refused(t, errOf(c.Restart(c.ctx, "a", "missing")), connect.CodeInvalidArgument, "as it was")
+			must(c.Resume(c.ctx, "a"))(t)
+		}
+		head, _, err := c.store.Get(c.ctx, format.HeadPrefix+id)
+		check(t, err)
+		equal(t, bytes.Contains(head, []byte("secret-")), keys == nil)
+		for _, i := range []int{1, 0, 2} {
+			want := fmt.Sprint("secret-", i)
+			fork := must(c.repeatingAPI().Fork(c.ctx, connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: fmt.Sprint("fork", i), Generation: generations[i]})))(t)
+			equal(t, fork.Msg.Actor.Spec.Args[0], want)
+			var file bytes.Buffer
+			must(c.Export(c.ctx, "a", generations[i], &file, func() error { file.Reset(); return nil }))(t)
+			imported := must(c.Import(c.ctx, fmt.Sprint("import", i), func(w io.Writer) error { return errOf(w.Write(file.Bytes())) }))(t)
+			equal(t, imported.Spec.Args[0], want)
+			equal(t, must(c.Rollback(c.ctx, "a", generations[i]))(t).Spec.Args[0], want)
+			equal(t, must(c.Restart(c.ctx, "a"))(t).Spec.Args[0], want)
+		}
+	}
+}
+
+func TestAHeadHoldsOnlySoManyCommands(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, nil, 1, 1)
+	c.run("a", "")
+	restart := func(i int) error {
+		must(c.Checkpoint(c.ctx, "a", fmt.Sprint("l", i)))(t)
+		return errOf(c.Restart(c.ctx, "a", fmt.Sprint(i), strings.Repeat("x", spec.MaxCommand-100)))
+	}
+	for i := range 10 {
+		check(t, restart(i))
+	}
+	refused(t, restart(10), connect.CodeFailedPrecondition, "no room")
+	must(c.nodes["w1"].host.repo.Heads.Update(c.ctx, must(c.Suspend(c.ctx, "a"))(t).Id, func(h *heads.Head, _ bool) error {
+		h.Kept = h.Kept[len(h.Kept)-1:]
+		return nil
+	}))(t)
+	must(c.Resume(c.ctx, "a"))(t)
+	check(t, restart(10))
+}
+
+func TestAnUndoneRestartKeepsTheDateOfItsCut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	latest := func() heads.Kept { return must(c.nodes["w1"].host.repo.Heads.Get(c.ctx, id))(t).Latest() }
+	before := latest()
+	refused(t, errOf(c.Restart(c.ctx, "a", "missing")), connect.CodeInvalidArgument, "as it was")
+	if after := latest(); after.Generation == before.Generation || !after.CutAt.Equal(before.CutAt) {
+		t.Errorf("%+v has become %+v", before, after)
+	}
+}
