@@ -11,7 +11,9 @@ Differences of up to 2 s count as none, so a healthy cluster is exactly as befor
 | The leader's own clock | One wrong leader would then move every actor's clocks. |
 | Bound the time away by the lease | An idle actor's cut is rightly hours old. |
 
-**Left.** Cuts in the moment between a step and the next renewal, or without a leader, have the old error. If half of the clocks are wrong, nothing tells which half. The actor's wall clock is its host's, and still steps at a move.
+**After a worker's restart.** Its actors run on and are cut, also if no leader is there. So it keeps the present in a file, beside a reading of the boot clock (`TestTheNextProcessOfABootKnowsTheTime`). After a reboot it has no actor until a leader gives it one.
+
+**Left.** A leader tells no time in the first seconds of its term, so a worker that has just been booted goes by its own clock for those. If half of the clocks are wrong, nothing tells which half. The actor's wall clock is its host's, and still steps at a move.
 
 **Tests.** `TestThePresentIsThatOfMostClocks`, `TestOnlyAPromptAnswerThatDiffersCorrectsTheClock` and `TestAWorkersWrongClockIsNoTimeAway`.
 On a local cluster built with a clock for each node, one worker was put 20 minutes behind. A failover from it moved the actor's monotonic clock by 1.7 s, and one back to it by 3.1 s.

@@ -30,6 +30,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -155,6 +156,9 @@ func Run(ctx context.Context, config Config) error {
 	config.Network.Intercept = len(config.Egress) > 0
 	config.versionFile = filepath.Join(config.Dir, "cluster-version")
 	config.leader, config.cluster = &controlLink{}, recallVersion(config.versionFile)
+	timeFile := filepath.Join(config.Dir, "cluster-time") // Its actors are cut also if no leader is there to tell the time.
+	wallclock.Recall(timeFile)
+	go wallclock.Keep(ctx, timeFile)
 	config.keys = &keyring.Cache{}
 	host, err := openHost(config)
 	if err != nil {
