@@ -25,6 +25,12 @@ func (c *Client) RestartWith(ctx context.Context, req *v1.RestartRequest) (*v1.A
 	return res.GetActor(), err
 }
 
+// ResumeWith is [Client.Resume] with all the options.
+func (c *Client) ResumeWith(ctx context.Context, req *v1.ResumeRequest) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Resume, req)
+	return res.GetActor(), err
+}
+
 // ForkWith is [Client.Fork] with all the options, such as a template to start from.
 func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
 	res, err := call(ctx, c, c.api.Fork, req)

@@ -2404,9 +2404,11 @@ func (x *SuspendResponse) GetActor() *Actor {
 }
 
 type ResumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, it is refused if the actor has been suspended with keep.
+	UnlessKept    bool `protobuf:"varint,3,opt,name=unless_kept,json=unlessKept,proto3" json:"unless_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2453,6 +2455,13 @@ func (x *ResumeRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *ResumeRequest) GetUnlessKept() bool {
+	if x != nil {
+		return x.UnlessKept
+	}
+	return false
 }
 
 type ResumeResponse struct {
@@ -5285,11 +5294,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04keep\x18\x03 \x01(\bR\x04keep\"7\n" +
 	"\x0fSuspendResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"B\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"c\n" +
 	"\rResumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"6\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x1f\n" +
+	"\vunless_kept\x18\x03 \x01(\bR\n" +
+	"unlessKept\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xc2\x04\n" +
 	"\vForkRequest\x12\x12\n" +

@@ -290,7 +290,14 @@ func (b *sandbox) prolong(ctx context.Context, left *durationpb.Duration) error 
 	if err := b.update(ctx, &v1.UpdateRequest{Lifetime: left, SeenExpires: b.expires()}); err != nil {
 		return err
 	}
-	return b.became(b.stet.Resume(ctx, b.actor.Name))
+	err := b.became(b.stet.ResumeWith(ctx, &v1.ResumeRequest{Name: b.actor.Name, UnlessKept: true}))
+	switch {
+	case connect.CodeOf(err) != connect.CodeFailedPrecondition || b.became(b.stet.Inspect(ctx, b.actor.Name)) != nil:
+		return err
+	case b.paused(): // A call has done that meanwhile, and may have asked for a reboot.
+		return b.resume(ctx, left, size{}, false)
+	}
+	return b.became(b.stet.Resume(ctx, b.actor.Name)) // Yet another has ended that pause.
 }
 
 // reboot restarts a sandbox once for all the calls that have found it paused in a generation. A tenant's share a request id, and a port's come without one of those.

@@ -195,6 +195,8 @@ func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.
 				return nil, request.AtRest(v.Spec.Name, v.State)
 			} else if tx.Halted() {
 				return nil, errHalted
+			} else if req.Msg.UnlessKept && v.Phase != placement.Running && v.Rest() == spec.Kept {
+				return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has been paused", v.Spec.Name)
 			}
 			if v.Phase != placement.Running {
 				tx.Note(v.ID, feed.Resume, caller.Name(ctx))
