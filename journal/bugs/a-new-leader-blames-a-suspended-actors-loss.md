@@ -12,6 +12,11 @@ The checker then showed the same for a running actor whose worker was paused, an
 
 **Cost.** One watch of one key for each controller, and at most 30,000 dates in its memory.
 
-**Left.** A controller knows nothing of the time before its own start. A call that began before that still gets `aborted`, which is the safe side. Only wall clocks could tell more.
+**After a restart.** A controller knew nothing of the time before its own start, so with a single one every call across its restart was blamed. It now keeps a thinned calendar in a file, dated by the boot clock, and writes that at most ten times a second.
+The file names the index's last count and its revision. If etcd does not have those, because it has gone back or has compacted them away, the file is ignored.
 
-**Test.** `TestANewLeaderDatesTheLossOfASuspendedActor`, which also checks that a call from before the loss is still told.
+**Left.** No clock but the wall's spans a reboot, and a new disk has no file. A call from before those can still get `aborted`. The two cases, a loss just before the call and one just after its start, then leave the same data on every node, and the second must be reported.
+`TestKnownALeaderWithoutItsCalendarBlamesAnEarlierLoss` shows it.
+
+**Test.** `TestANewLeaderDatesTheLossOfASuspendedActor`, with one controller and with three. It also checks that a call from before the loss is still told.
+It used to leave seconds between its steps. It now waits until each controller's file has the last count, and makes each attempt on a new connection to the leader.

@@ -3,6 +3,8 @@ package clustertest
 import (
 	"fmt"
 	"io"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/statefile"
 )
 
 // The follower's connection to the leader is older than the loss.
@@ -56,18 +59,21 @@ func TestARepeatedExportDoesNotReachANamesake(t *testing.T) {
 	equal(t, stream.Receive(), false)
 }
 
-// The call begins under one leader and reaches the next. Its actor has hardly run since the loss, so its head cannot date that.
+// The call begins under one leader and reaches the next, which may be a new process of the same controller. Its actor has hardly run since the loss, so its head cannot date that.
 func TestANewLeaderDatesTheLossOfASuspendedActor(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1)
+	for _, controllers := range []int{1, 3} {
+		t.Run(fmt.Sprint(controllers), func(t *testing.T) { testDatingOfALoss(t, newCluster(t, controllers, 1)) })
+	}
+}
+
+func testDatingOfALoss(t *testing.T, c *cluster) {
 	c.run("a", "")
 	saved, beforeLoss := must(c.Checkpoint(c.ctx, "a", "first"))(t), time.Now()
 	c.awaitUptime("a")
 	must(c.Rollback(c.ctx, "a", saved))(t)
 	must(c.Suspend(c.ctx, "a"))(t)
-	c.outwaitLifetimes(time.Second)
-	afterLoss := time.Now()
-	c.outwaitLifetimes(time.Second)
+	afterLoss := c.awaitCalendars()
 	fork := c.forkUnderNextLeader()
 	check(t, fork("b", afterLoss))
 	refused(t, fork("c", beforeLoss), connect.CodeAborted, "rolled back")
@@ -79,22 +85,43 @@ func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	c.run("a", "")
 	worker := must(c.Rollback(c.ctx, "a", must(c.Checkpoint(c.ctx, "a", ""))(t)))(t).Node
-	c.outwaitLifetimes(time.Second)
-	began := time.Now()
+	began := c.awaitCalendars()
 	c.kill(worker)
 	refused(t, c.forkUnderNextLeader()("b", began), connect.CodeAborted, "lost its instance on "+worker)
 }
 
-// forkUnderNextLeader kills the leader. It returns what repeats, at another controller, a fork of "a" that began at some time.
+// awaitCalendars returns a time before which every controller has dated all that the leader has written so far.
+func (c *cluster) awaitCalendars() time.Time {
+	dated := func(i int) int64 {
+		saved, _ := statefile.Load[struct {
+			Count struct {
+				Value int64 `json:",string"`
+			}
+		}](filepath.Join(c.nodes[fmt.Sprint("c", i+1)].dir, "calendar"))
+		return saved.Count.Value
+	}
+	serial, _, err := c.store.Get(c.ctx, "control/serial") // A call that changes an actor's phase has waited for that.
+	check(c.t, err)
+	for i := range c.controllers {
+		c.eventually("the last write is dated", func() bool { return dated(i) >= must(strconv.ParseInt(string(serial), 10, 64))(c.t) })
+	}
+	return time.Now()
+}
+
+// forkUnderNextLeader kills the leader. It returns what repeats, at the next, a fork of "a" that began at some time.
+// Each attempt goes straight there on a new connection, so no delay can make the call seem older.
 func (c *cluster) forkUnderNextLeader() func(name string, began time.Time) error {
 	_, leader := c.states()
-	c.kill(leader)
-	follower := c.controllers[int(leader[1]-'0')%3]
-	c.eventually("another leads", func() bool { _, next := c.states(); return next != "" && next != leader })
+	if c.kill(leader); len(c.controllers) == 1 {
+		c.start(leader)
+		leader = ""
+	}
+	var next string
+	c.eventually("another leads", func() bool { _, next = c.states(); return next != "" && next != leader })
 	return func(name string, began time.Time) error {
-		api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+follower)
 		var err error
 		c.eventually("it is answered", func() bool {
+			api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[next[1]-'1'])
 			req := connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: name})
 			req.Header().Set("Stet-Attempt", "2")
 			req.Header().Set("Stet-Waited", fmt.Sprint(time.Since(began).Milliseconds()))

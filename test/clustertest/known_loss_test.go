@@ -2,10 +2,26 @@
 
 package clustertest
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestKnownADeathJustBeforeAThawIsToldAsALoss(t *testing.T) {
 	if _, loss := loseWorkerBeforeThaw(t); loss != nil {
 		t.Errorf("it never ran there, and has the loss %v", loss)
 	}
+}
+
+func TestKnownALeaderWithoutItsCalendarBlamesAnEarlierLoss(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	must(c.Restart(c.ctx, "a"))(t)
+	must(c.Suspend(c.ctx, "a"))(t)
+	began := c.awaitCalendars()
+	c.outwaitLifetimes(time.Second)
+	c.wipe("c1")
+	c.start("c1")
+	c.awaitReady()
+	check(t, c.forkUnderNextLeader()("b", began))
 }

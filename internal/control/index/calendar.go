@@ -20,6 +20,10 @@ type calendar struct {
 	// dates rise in both fields. The last was first noted at begun.
 	dates []date
 	begun time.Time
+	// last is that of the last date.
+	last count
+	// recalled comes before any other use, once etcd answers.
+	recalled sync.Once
 }
 
 // A date says that all revisions up to one had been written by some time.
@@ -28,9 +32,11 @@ type date struct {
 	by       time.Time
 }
 
-func (c *calendar) note(revision int64, now time.Time) {
+func (c *calendar) note(reached count, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	revision := reached.Revision
+	c.last = reached
 	switch n := len(c.dates); {
 	case n > 0 && revision == c.dates[n-1].revision:
 		return
@@ -75,10 +81,15 @@ func (db *DB) watchSerial(ctx context.Context) {
 		_ = timers.Sleep(ctx, time.Second) // The caller sees the end of ctx too.
 		return
 	}
-	db.calendar.note(first.Header.Revision, time.Now())
+	db.calendar.recalled.Do(func() { db.recallCalendar(ctx) })
+	reached := count{Revision: first.Header.Revision}
+	if len(first.Kvs) > 0 {
+		reached = countOf(first.Kvs[0])
+	}
+	db.calendar.note(reached, time.Now())
 	for res := range db.etcd.Watch(clientv3.WithRequireLeader(ctx), serialKey, clientv3.WithRev(first.Header.Revision+1)) {
 		for _, e := range res.Events {
-			db.calendar.note(e.Kv.ModRevision, time.Now())
+			db.calendar.note(countOf(e.Kv), time.Now())
 		}
 	}
 }

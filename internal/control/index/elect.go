@@ -39,6 +39,7 @@ func (db *DB) Campaign(ctx context.Context, c Candidate) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { db.keepCalendar(ctx) })
+	watching.Go(func() { db.saveCalendar(ctx) })
 	pace := retry.NewPace(5*time.Millisecond, 200*time.Millisecond)
 	for {
 		err := db.oneTerm(ctx, c)

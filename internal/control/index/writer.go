@@ -47,6 +47,7 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	if err := w.loadKey(ctx); err != nil {
 		return nil, fmt.Errorf("load index: %w", err)
 	}
+	w.db.calendar.recalled.Do(func() { w.db.recallCalendar(ctx) })
 	// No lease is granted meanwhile, and decoding the actors is most of the work. IDs begin with a random hex digit.
 	const splits = "2468ace"
 	var group errgroup.Group
