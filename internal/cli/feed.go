@@ -44,6 +44,9 @@ func (a *app) feed() *cobra.Command {
 // printFeedRecord prints one line, also as JSON, since a feed can have millions.
 func (a *app) printFeedRecord(r *v1.FeedRecord) error {
 	if a.format != asJSON {
+		if r.AfterGap {
+			fmt.Fprintf(a.stderr, "records may be missing before %d\n", r.Cursor)
+		}
 		_, err := fmt.Fprintf(a.stdout, "%d  %s  %s  %-9s %-8s by %s  ran %.1fs, cpu %.2fs, %.0f MiB·s, sent %d, received %d\n",
 			r.Cursor, r.Time.AsTime().Local().Format(time.DateTime), r.Name, r.Kind, r.Cause, printable(r.By),
 			r.RunningSeconds, r.CpuSeconds, r.MemoryMibSeconds, r.SentBytes, r.ReceivedBytes)
@@ -56,6 +59,6 @@ func (a *app) printFeedRecord(r *v1.FeedRecord) error {
 		"cursor": r.Cursor, "time": r.Time.AsTime(), "id": r.Id, "name": r.Name, "kind": r.Kind, "state": r.State, "by": r.By, "cause": r.Cause,
 		"epoch": r.Epoch, "exit_code": r.ExitCode, "labels": r.Labels, "memory_bytes": r.MemoryBytes, "cpus": r.Cpus, "disk_used_bytes": r.DiskUsedBytes,
 		"running_seconds": r.RunningSeconds, "cpu_seconds": r.CpuSeconds, "memory_mib_seconds": r.MemoryMibSeconds,
-		"sent_bytes": r.SentBytes, "received_bytes": r.ReceivedBytes, "uploaded_bytes": r.UploadedBytes,
+		"sent_bytes": r.SentBytes, "received_bytes": r.ReceivedBytes, "uploaded_bytes": r.UploadedBytes, "after_gap": r.AfterGap,
 	})
 }

@@ -9,11 +9,11 @@ A damaged tip stopped its tenant's feed, and the notes piled up in etcd. The rem
 | Option | Outcome |
 |---|---|
 | Go on after the last segment | Rejected. A reader may have seen the lost records, and would then skip as many new ones unawares. |
-| Keep a second copy of the tip | Not built. It doubles the writes, and since the copy may be a swap behind, a gap is needed all the same. |
+| Keep a second copy of the tip | Built later: see [copies](#copies). |
 | **Rebuild it from the segments, and skip the 1,280 numbers that it can have had** | Kept. Readers meet the error of a lost segment, which names the cursor to go on from. |
 
 An empty segment marks the gap's end, or a second loss would skip to the same number. A writer that finds no tip lists the segments, which costs one listing for each new tenant.
-A short feed has only its tip, so a new leader cannot tell its deletion from a new tenant. A tip for which the store answers only with errors counts as an outage.
+A tip for which the store answers only with errors counts as an outage.
 `TestAFeedGoesOnAfterItsTipIsLostAndTellsOfTheGap` failed in all six cases before. It uses a store in memory.
 
 ## Over 1,000 notes
@@ -60,8 +60,29 @@ The tip now names the store's last recovery. When that changes, later cursors ge
 A fixed step would not do: the same backup can be put back twice. It costs one read for each swap of a tip. A store that goes back without a recovery still uses cursors again.
 `TestAReaderSkipsNoRecordAfterABackupIsPutBack` has three recoveries.
 
-## Under a leader of version 4
+## Copies
 
-That is open, and has no fix in this release. Such a leader notes nothing, and what it leaves cannot be made into records: its ledger has no kinds or callers, and a tombstone has no name or tenant.
-Keeping it from leading would stop failovers whenever the one upgraded controller is down, and the upgraded one could depose it only after it had begun to serve. Beginning the feed only with the last controller's upgrade would lose more records.
-Actors that outlive that leader lose no use, as their totals are in their heads. Both options were only reasoned about.
+A model that read this journal listed what was left: one damaged object lost up to 1,279 records, and a short feed whose tip was deleted began again at 1.
+
+Each object now has a copy. A copy of the tip had been rejected because it may be a swap behind. That does no harm if readers go by the copy, and notes are released only after it: what it lacks has been seen by nobody, and is recorded again.
+The index also lists the tenants whose feeds have begun. If one is gone whole, its cursors leap as after a recovery.
+
+**Cost.** Twice the feeds' bytes and writes, and one more read for each swap. No call waits for those. Segments from before version 6 get no copy, and a lost copy of a segment is not made again.
+
+**Tests.** `TestTheLossOfOneObjectCostsNoRecord` damages and deletes objects among failed writes and elections. Its first form also let a late write create a deleted copy anew, which hides newer records from a new reader until the next swap.
+`TestAFeedThatIsDeletedWholeUsesNoCursorAgain` has the rest.
+
+## Under a leader of version 4, and at a loss of the index
+
+Those records stay lost, and readers are now told. The index names an *era*, which a leader changes if the index is blank, or if a leader of another release has counted its last write while a controller of version 4 is listed.
+The first record of a feed in a new era has `after_gap`. On a local cluster of both releases the record after the old leader's term had it, and none had it in the control.
+`TestAFeedOutlivesItsLeaderAndTheIndex` and `TestALeaderOfVersion4IsKnownByItsCount` check it. A tenant is told only with its next record, and not at all if that is its first.
+
+| Option | Outcome |
+|---|---|
+| Skip cursors, as for a lost tip | Not chosen. Every reading of the whole feed would fail for 35 days, also where nothing is missing |
+| Make records of what version 4 leaves | Impossible. Its ledger has no kinds or callers, and a tombstone has no name or tenant |
+| Keep version 4 from leading | Not built. Failovers would stop whenever the one upgraded controller is down |
+| Answer a call only once its record is in the store | Not built. Calls would stand still for the two minutes in which feeds give way to a mass failover, and whenever a feed cannot be written |
+
+Actors that outlive the gap lose no use, as their totals are in their heads.

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
@@ -32,12 +33,14 @@ func TestAFeedOutlivesItsLeaderAndTheIndex(t *testing.T) {
 		return apply()
 	})
 	var cursor uint64
+	gaps := map[uint64]bool{}
 	expect := func(want ...string) {
 		t.Helper()
 		for r, err := range acme.Feed(c.ctx, "", cursor, true) {
 			check(t, err)
 			cursor++
 			equal(t, r.Cursor, cursor)
+			equal(t, r.AfterGap, gaps[cursor])
 			if r.Kind == "pending" {
 				continue
 			}
@@ -55,6 +58,7 @@ func TestAFeedOutlivesItsLeaderAndTheIndex(t *testing.T) {
 		c.awaitReady()
 	}
 	loseIndex := func() {
+		gaps[cursor+1] = true
 		c.wipe("c1", "c2", "c3")
 		unwritten.Store(false)
 		c.start("c1", "c2", "c3")
@@ -86,6 +90,33 @@ func TestAFeedOutlivesItsLeaderAndTheIndex(t *testing.T) {
 	equal(t, len(collect(t, other.Feed(c.ctx, "", 0, false))), 0)
 	for _, err := range other.Feed(c.ctx, "acme", 0, true) {
 		refused(t, err, connect.CodePermissionDenied, "its own tenant")
+	}
+}
+
+func TestAFeedThatIsDeletedWholeUsesNoCursorAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	next := func(after uint64, kind string) *v1.FeedRecord {
+		for r, err := range c.Feed(c.ctx, "", after, true) {
+			if check(t, err); r.Kind == kind {
+				return r
+			}
+		}
+		return nil
+	}
+	c.run("a", "")
+	next(0, "running")
+	check(t, c.Remove(c.ctx, "a"))
+	seen := next(0, "removed").Cursor
+	c.kill("c1")
+	for _, o := range collect(t, c.store.List(c.ctx, feed.Prefix)) {
+		check(t, c.store.Delete(c.ctx, o.Key))
+	}
+	c.start("c1")
+	c.awaitReady()
+	c.run("b", "")
+	if r := next(0, "create"); r.Cursor <= seen || !r.AfterGap || next(seen, "create").Cursor != r.Cursor {
+		t.Errorf("after %d came %v", seen, r)
 	}
 }
 

@@ -174,6 +174,8 @@ type FeedRecord struct {
 	Cpus        float64 `protobuf:"fixed64,13,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// What its files took at its last checkpoint.
 	DiskUsedBytes int64 `protobuf:"varint,14,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
+	// Some of what happened to the tenant's actors just before this record may have none.
+	AfterGap bool `protobuf:"varint,21,opt,name=after_gap,json=afterGap,proto3" json:"after_gap,omitempty"`
 	// The rest are totals since its creation, and never fall.
 	RunningSeconds float64 `protobuf:"fixed64,15,opt,name=running_seconds,json=runningSeconds,proto3" json:"running_seconds,omitempty"`
 	CpuSeconds     float64 `protobuf:"fixed64,16,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
@@ -315,6 +317,13 @@ func (x *FeedRecord) GetDiskUsedBytes() int64 {
 	return 0
 }
 
+func (x *FeedRecord) GetAfterGap() bool {
+	if x != nil {
+		return x.AfterGap
+	}
+	return false
+}
+
 func (x *FeedRecord) GetRunningSeconds() float64 {
 	if x != nil {
 		return x.RunningSeconds
@@ -369,7 +378,7 @@ const file_stet_v1_feed_proto_rawDesc = "" +
 	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"Y\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.stet.v1.FeedRecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xc6\x05\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe3\x05\n" +
 	"\n" +
 	"FeedRecord\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12.\n" +
@@ -386,7 +395,8 @@ const file_stet_v1_feed_proto_rawDesc = "" +
 	"\x06labels\x18\v \x03(\v2\x1f.stet.v1.FeedRecord.LabelsEntryR\x06labels\x12!\n" +
 	"\fmemory_bytes\x18\f \x01(\x03R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\r \x01(\x01R\x04cpus\x12&\n" +
-	"\x0fdisk_used_bytes\x18\x0e \x01(\x03R\rdiskUsedBytes\x12'\n" +
+	"\x0fdisk_used_bytes\x18\x0e \x01(\x03R\rdiskUsedBytes\x12\x1b\n" +
+	"\tafter_gap\x18\x15 \x01(\bR\bafterGap\x12'\n" +
 	"\x0frunning_seconds\x18\x0f \x01(\x01R\x0erunningSeconds\x12\x1f\n" +
 	"\vcpu_seconds\x18\x10 \x01(\x01R\n" +
 	"cpuSeconds\x12,\n" +

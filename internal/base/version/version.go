@@ -56,6 +56,12 @@ const SeenExpiries Version = 6
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 
+// Feeds is the first version whose leaders keep feeds.
+const Feeds Version = 5
+
+// FeedCopies is the first version in which each object of a feed has a copy.
+const FeedCopies Version = 6
+
 // FeedLeaps is the first version in which a feed's cursors leap at a recovery of the store.
 const FeedLeaps Version = 6
 

@@ -21,6 +21,7 @@ type leader struct {
 	released []*Note
 	deposed  bool
 	recovery string
+	standing Standing
 	review   func([]Event, bool)
 }
 
@@ -37,6 +38,8 @@ func (l *leader) Release(notes []*Note)                                { l.relea
 func (l *leader) Review(last []Event, use bool)                        { l.review(last, use) }
 func (*leader) Measure(context.Context, string, bool) (Reading, error) { return Reading{}, nil }
 func (l *leader) Recovery(context.Context) (string, error)             { return l.recovery, nil }
+func (l *leader) Standing(string) Standing                             { return l.standing }
+func (l *leader) Begin(string)                                         { l.standing.Begun = true }
 func (*leader) Yield(context.Context)                                  {}
 
 // A shakyStore loses writes and their answers, and lets some land late.
@@ -79,6 +82,12 @@ func noteOf(i int, actor string, kind Kind) *Note {
 }
 
 func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
+	writeAmongFaults(t, Standing{}, func(*shakyStore, int) {})
+	writeAmongFaults(t, Standing{Copies: true}, func(*shakyStore, int) {})
+}
+
+// writeAmongFaults calls between before each step.
+func writeAmongFaults(t *testing.T, standing Standing, between func(store *shakyStore, step int)) {
 	type term struct {
 		writer
 		*leader
@@ -88,7 +97,7 @@ func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 		r, memory, index, made := rand.New(rand.NewPCG(seed, 0)), blobtest.NewMemory(), new([]*Note), 0
 		store := &shakyStore{Store: memory, rand: r}
 		elect := func() *term {
-			l := &leader{index: index}
+			l := &leader{index: index, standing: standing}
 			return &term{writer{log: log{store, "acme"}, source: l}, l, slices.Clone(*index)}
 		}
 		write := func(by *term) {
@@ -99,7 +108,8 @@ func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 			by.notes = by.notes[done:]
 		}
 		old, now := elect(), elect()
-		for range 250 {
+		for step := range 250 {
+			between(store, step)
 			switch r.IntN(8) {
 			case 0:
 				old, now = now, elect()

@@ -46,8 +46,12 @@ type tip struct {
 	// Recovery is the store's last, as of the last swap. Leaps are in order.
 	Recovery string `json:"recovery,omitempty"`
 	Leaps    []leap `json:"leaps,omitempty"`
+	// Era is that of the last swap's [Standing].
+	Era string `json:"era,omitempty"`
 
-	etag string
+	// copies says that the feed's objects have those, and copyTag is the tag of this one's.
+	copies        bool
+	etag, copyTag string
 	// salvaged says that it stands in for a stored one that is lost.
 	salvaged bool
 }
@@ -85,38 +89,39 @@ func (l log) get(ctx context.Context, key string, into any) (etag string, err er
 	return etag, nil
 }
 
-func (l log) put(ctx context.Context, key string, value any, cond blob.Condition) error {
+func (l log) put(ctx context.Context, key string, value any, cond blob.Condition) (etag string, _ error) {
 	var data bytes.Buffer
 	w := gzip.NewWriter(&data)
 	if err := errors.Join(json.NewEncoder(w).Encode(value), w.Close()); err != nil {
-		return err
+		return "", err
 	}
-	return blob.Retry(ctx, data.Len(), func(ctx context.Context) error {
-		_, err := l.store.Put(ctx, key, data.Bytes(), cond)
+	err := blob.Retry(ctx, data.Len(), func(ctx context.Context) (err error) {
+		etag, err = l.store.Put(ctx, key, data.Bytes(), cond)
 		return err
 	})
-}
-
-func (l log) tip(ctx context.Context) (t tip, err error) {
-	if t.etag, err = l.get(ctx, l.tipKey(), &t); errors.Is(err, blob.ErrNotFound) {
-		return tip{}, nil
-	} else if errors.Is(err, format.ErrCorrupt) {
-		return l.salvage(ctx, t.etag, 0)
-	}
-	return t, err
+	return etag, err
 }
 
 // page returns some of the records after a number, and none only at the end.
-func (l log) page(ctx context.Context, t tip, after uint64) (records []Record, _ error) {
+func (l log) page(ctx context.Context, t tip, after uint64) ([]Record, error) {
 	if after >= t.Filed {
 		return t.Recent[after-t.Filed:], nil
 	}
-	if _, err := l.get(ctx, l.segmentKey(after), &records); err != nil {
+	records, err := l.readSegment(ctx, l.segmentKey(after))
+	if packstore.Lost(err) {
+		records, err = l.readSegment(ctx, copyOf(l.segmentKey(after)))
+	}
+	if err != nil {
 		return nil, err
-	} else if len(records) != segment {
-		return nil, fmt.Errorf("%w: %s has %d records", format.ErrCorrupt, l.segmentKey(after), len(records))
 	}
 	return records[after%segment:], nil
+}
+
+func (l log) readSegment(ctx context.Context, key string) (records []Record, err error) {
+	if _, err = l.get(ctx, key, &records); err == nil && len(records) != segment {
+		err = fmt.Errorf("%w: %s has %d records", format.ErrCorrupt, key, len(records))
+	}
+	return records, err
 }
 
 // append swaps in t with more records. After an error that may still land.
@@ -127,19 +132,27 @@ func (l log) append(ctx context.Context, t tip, records []Record) error {
 		}
 	}
 	for ; len(t.Recent) >= segment; t.Recent, t.Filed = t.Recent[segment:], t.Filed+segment {
-		if err := l.put(ctx, l.segmentKey(t.Filed), t.Recent[:segment], blob.Condition{}); err != nil {
-			return err
+		for _, key := range t.keys(l.segmentKey(t.Filed)) {
+			if _, err := l.put(ctx, key, t.Recent[:segment], blob.Condition{}); err != nil {
+				return err
+			}
 		}
 	}
 	t.Recent = slices.Concat(t.Recent, records)
-	return l.put(ctx, l.tipKey(), t, blob.Condition{ETag: t.etag, Absent: t.etag == ""})
+	_, err := l.swap(ctx, l.tipKey(), t, t.etag)
+	if err == nil && t.copies {
+		_, err = l.swap(ctx, copyOf(l.tipKey()), t, t.copyTag)
+	}
+	return err
 }
 
 // trim deletes the segments that the stored tip t has dropped, and has it drop more. It does more than a batch can add.
 func (l log) trim(ctx context.Context, t *tip, now time.Time) error {
 	for ; t.Deleted < t.Dropped; t.Deleted += segment {
-		if err := l.store.Delete(ctx, l.segmentKey(t.Deleted)); err != nil {
-			return err
+		for _, key := range t.keys(l.segmentKey(t.Deleted)) {
+			if err := l.store.Delete(ctx, key); err != nil {
+				return err
+			}
 		}
 	}
 	for ; t.Dropped+segment <= min(t.Filed, t.Settled, t.Deleted+2*maxBatch); t.Dropped += segment {
@@ -153,7 +166,7 @@ func (l log) trim(ctx context.Context, t *tip, now time.Time) error {
 
 // End returns the cursor of a tenant's last record.
 func End(ctx context.Context, store blob.Store, tenant string) (uint64, error) {
-	t, err := log{store, tenant}.tip(ctx)
+	t, err := log{store, tenant}.published(ctx, 0)
 	return t.cursor(t.end()), err
 }
 
@@ -161,7 +174,7 @@ func End(ctx context.Context, store blob.Store, tenant string) (uint64, error) {
 // Each has its cursor in the place of its Number.
 func Read(ctx context.Context, store blob.Store, tenant string, cursor uint64) ([]Record, error) {
 	l := log{store, tenant}
-	t, err := l.tip(ctx)
+	t, err := l.published(ctx, cursor)
 	if err != nil {
 		return nil, err
 	}

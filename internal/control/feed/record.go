@@ -99,6 +99,8 @@ type Note struct {
 type Record struct {
 	// Number counts a tenant's records from 1, without gaps.
 	Number uint64 `json:"number"`
+	// AfterGap says that records may be missing before it. Those have no numbers.
+	AfterGap bool `json:"after_gap,omitempty"`
 	Event
 	// State is the last that the actor has entered, in the epoch Entered.
 	State    Kind   `json:"state"`

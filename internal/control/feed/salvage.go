@@ -36,7 +36,7 @@ func (l log) salvage(ctx context.Context, etag string, reached uint64) (tip, err
 // markGap leaves an empty segment at the end of the numbers that a salvaged tip skips, so that its own loss does not bring them back.
 func (l log) markGap(ctx context.Context, t tip) error {
 	slog.Error("the store has lost the newest records of a feed", "tenant", l.tenant, "next", t.Filed+1)
-	err := l.put(ctx, l.segmentKey(t.Filed-1), []Record{}, blob.Condition{Absent: true})
+	_, err := l.put(ctx, l.segmentKey(t.Filed-1), []Record{}, blob.Condition{Absent: true})
 	if errors.Is(err, blob.ErrPrecondition) {
 		return nil
 	}

@@ -28,8 +28,19 @@ type Source interface {
 	Review(last []Event, use bool)
 	// Recovery names the store's last recovery. It is empty if there has been none, or if a leader might drop the feed's leaps.
 	Recovery(ctx context.Context) (string, error)
+	// Standing describes a tenant's feed, and Begin notes that it has records.
+	Standing(tenant string) Standing
+	Begin(tenant string)
 	// Yield waits while the store has more urgent work, but not for ever.
 	Yield(ctx context.Context)
+}
+
+// A Standing is what a leader knows of a feed apart from the store.
+type Standing struct {
+	// Era changes whenever notes may have been lost, or never made. It is empty if that has not happened.
+	Era string
+	// Begun says that the feed has had records, and Copies that every leader keeps its objects' copies up to date.
+	Begun, Copies bool
 }
 
 // A writer appends to one tenant's feed. It is for one goroutine at a time.
@@ -50,11 +61,8 @@ func (w *writer) apply(records []Record) {
 }
 
 // catchUp reads the tip, and the records that the writer has yet to see.
-func (w *writer) catchUp(ctx context.Context) (tip, error) {
-	t, err := w.log.tip(ctx)
-	if err == nil && t.etag == "" {
-		t, err = w.log.salvage(ctx, "", w.applied)
-	}
+func (w *writer) catchUp(ctx context.Context, copies bool) (tip, error) {
+	t, err := w.log.settle(ctx, w.applied, copies)
 	if err != nil {
 		return t, err
 	}
@@ -76,7 +84,13 @@ func (w *writer) catchUp(ctx context.Context) (tip, error) {
 
 // write records some of the notes, from the first, and returns how many are done with. After an error it must be given the same ones first.
 func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, error) {
-	t, err := w.catchUp(ctx)
+	standing := w.source.Standing(w.log.tenant)
+	defer func() {
+		if w.applied > 0 && !standing.Begun {
+			w.source.Begin(w.log.tenant)
+		}
+	}()
+	t, err := w.catchUp(ctx, standing.Copies)
 	if err != nil || len(notes) == 0 {
 		return 0, err
 	}
@@ -96,9 +110,10 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 	if err != nil {
 		return 0, err
 	}
+	vanished := standing.Begun && standing.Copies && t.end() == 0
 	if recovery, err := w.source.Recovery(ctx); err != nil {
 		return 0, err
-	} else if recovery != "" && recovery != t.Recovery {
+	} else if recovery != "" && recovery != t.Recovery || vanished {
 		t.Recovery = recovery
 		t.leap(now)
 	}
@@ -108,6 +123,7 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 		return 0, err
 	}
 	records := w.draft(notes, readings, left)
+	records[0].AfterGap, t.Era = vanished || t.end() > 0 && standing.Era != t.Era, standing.Era
 	if len(t.Recent) >= segment { // This visits every actor, and so is done once for each segment.
 		t.Settled = t.end()
 		for _, r := range w.last {
@@ -140,7 +156,7 @@ func (w *writer) draft(notes []*Note, readings map[string]Reading, left map[stri
 		if !isNews {
 			continue
 		}
-		r.Number = w.applied + uint64(len(records)) + 1
+		r.Number, r.AfterGap = w.applied+uint64(len(records))+1, false
 		if last.Node != "" && (r.State != Running || r.Entered != last.Entered) {
 			samples, known := left[last.Node]
 			if r.countEnded(last.Entered, samples); !known {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	noteKeys     = indexPrefix + "notes/"
 	bundleKeys   = indexPrefix + "bundles/"
 	releasedKeys = indexPrefix + "released/"
+	fedKeys      = indexPrefix + "fed/"
+	eraKey       = indexPrefix + "era"
+	notedKey     = indexPrefix + "noted"
 	haltedKey    = indexPrefix + "halted"
 	serialKey    = indexPrefix + "serial"
 	recoveryKey  = indexPrefix + "recovery"
@@ -67,13 +71,17 @@ type Contents struct {
 	// Notes, by their [Write.Key], may have yet to reach their feeds. Released has, by tenant, the key of a note up to which all have.
 	Notes    map[string]Notes
 	Released map[string]string
+	// Fed has the tenants whose feeds have begun. Era is as in [feed.Standing].
+	Fed map[string]bool
+	Era string
 	// Complete says that every head in the store has its record.
 	Complete bool
 	// Recovery names the last recovery of the store since which all heads have been looked at.
 	Recovery string
 	// Pulse is the last that the store has confirmed.
-	Pulse  recovery.Beat
-	serial uint64
+	Pulse recovery.Beat
+	// noted is the last serial that a leader of version 6 or later has written during an upgrade.
+	serial, noted uint64
 	// loaded becomes Actors, which would be copied each time that it grew.
 	loaded []*placement.Record
 }
@@ -92,6 +100,12 @@ func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 		return setJSON(&x.Notes, key, value)
 	case strings.HasPrefix(key, releasedKeys):
 		return setJSON(&x.Released, key[len(releasedKeys):], value)
+	case strings.HasPrefix(key, fedKeys):
+		return setJSON(&x.Fed, key[len(fedKeys):], value)
+	case key == eraKey:
+		return json.Unmarshal(value, &x.Era)
+	case key == notedKey:
+		return json.Unmarshal(value, &x.noted)
 	case key == haltedKey:
 		return json.Unmarshal(value, &x.Halted)
 	case key == serialKey:
@@ -104,6 +118,17 @@ func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 		return json.Unmarshal(value, &x.Complete)
 	}
 	return nil
+}
+
+// blank reports whether the index is new, or has been lost.
+func (x *Contents) blank() bool { return !x.Complete && len(x.Actors)+len(x.Leases) == 0 }
+
+// LacksNotes reports whether something may have happened of which neither the feeds nor Notes tell:
+// the index has been lost, or its last leader may have had version 4, which notes nothing.
+func (x *Contents) LacksNotes() bool {
+	return x.blank() || x.Version < version.SealedIndex && x.noted < x.serial && slices.ContainsFunc(x.Members, func(m Member) bool {
+		return m.Role == pki.Controller && version.Of(m.Version) < version.Feeds
+	})
 }
 
 func appendJSON[T any](list *[]T, data []byte) error {
@@ -208,6 +233,12 @@ func DeleteNotes(key string) Write { return Write{key: key} }
 
 // PutReleased sets a tenant's entry in the Released of [Contents].
 func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + tenant, value: key} }
+
+// PutFed adds a tenant to the Fed of [Contents].
+func PutFed(tenant string) Write { return Write{key: fedKeys + tenant, value: true} }
+
+// PutEra sets their Era.
+func PutEra(name string) Write { return Write{key: eraKey, value: name} }
 
 // PutRecovery sets the Recovery of [Contents].
 func PutRecovery(name string) Write { return Write{key: recoveryKey, value: name} }

@@ -48,7 +48,7 @@ func NewSerial(x *Contents) *Serial {
 	s := &Serial{
 		trusted: make(chan struct{}), outdated: make(chan struct{}), written: make(chan struct{}, 1),
 		awaited: make(chan struct{}, 1), told: make(chan struct{}),
-		blank: !x.Complete && len(x.Actors)+len(x.Leases) == 0, last: x.serial,
+		blank: x.blank(), last: x.serial,
 	}
 	if s.blank {
 		close(s.trusted)

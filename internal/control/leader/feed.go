@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,10 +38,13 @@ type noter struct {
 	keeper *feed.Keeper
 	// suffix sets this term's keys apart.
 	suffix string
+	era    string
 
 	// The term's lock guards the rest.
 	count uint64
 	seen  map[string]notedState
+	// fed has the tenants whose feeds have begun.
+	fed map[string]bool
 	// bundles has, by their keys, where the index holds the notes that are not released.
 	bundles map[string]*bundle
 	// found has, by actor, the notes of states that the term has found, until they are released or indexed.
@@ -65,6 +69,8 @@ type notedState struct {
 func newNoter(t *Term, x *index.Contents) *noter {
 	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, len(x.Actors))}
 	n.bundles, n.found = map[string]*bundle{}, map[string]*feed.Note{}
+	n.era, n.fed = x.Era, map[string]bool{}
+	maps.Copy(n.fed, x.Fed)
 	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
 	left := n.recall(x)
 	slices.SortFunc(left, func(a, b feed.Note) int { return strings.Compare(a.Key, b.Key) })
@@ -224,6 +230,22 @@ func (n *noter) Recovery(ctx context.Context) (string, error) {
 		return "", nil
 	}
 	return n.t.config.Repo.Recovery.Last(ctx)
+}
+
+// Standing implements [feed.Source].
+func (n *noter) Standing(tenant string) (s feed.Standing) {
+	n.t.Read(func(state State) {
+		s = feed.Standing{Era: n.era, Begun: n.fed[tenant], Copies: state.Version() >= version.FeedCopies}
+	})
+	return s
+}
+
+// Begin implements [feed.Source].
+func (n *noter) Begin(tenant string) {
+	n.t.Update(func(Tx) {
+		n.fed[tenant] = true
+		n.t.queueLocked(index.PutFed(tenant))
+	})
 }
 
 // Review implements [feed.Source].

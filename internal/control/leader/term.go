@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/control/revocation"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
@@ -135,6 +136,10 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
+	if x.LacksNotes() {
+		x.Era = format.NewID()
+		t.queueLocked(index.PutEra(x.Era))
+	}
 	t.notes = newNoter(t, x)
 	for i, r := range x.Actors {
 		t.lifetimes.note(r)

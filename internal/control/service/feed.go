@@ -69,7 +69,7 @@ func (svc feedService) page(ctx context.Context, tenant string, req *v1.ReadFeed
 
 func feedRecordOf(r feed.Record) *v1.FeedRecord {
 	m := &v1.FeedRecord{
-		Cursor: r.Number, Time: timestamppb.New(r.Time), Id: r.Actor, Name: spec.Bare(r.Name), Kind: string(r.Kind), State: string(r.State),
+		Cursor: r.Number, AfterGap: r.AfterGap, Time: timestamppb.New(r.Time), Id: r.Actor, Name: spec.Bare(r.Name), Kind: string(r.Kind), State: string(r.State),
 		By: r.By, Cause: r.Cause, Epoch: r.Epoch, Labels: r.Labels, MemoryBytes: r.Memory, Cpus: r.CPUs, DiskUsedBytes: r.Disk,
 		RunningSeconds: float64(r.Use.RanMillis) / 1e3, CpuSeconds: float64(r.Use.CPUMillis) / 1e3, MemoryMibSeconds: float64(r.Use.MemoryMiBMillis) / 1e3,
 		SentBytes: r.Use.Sent + r.Use.RelaySent, ReceivedBytes: r.Use.Received + r.Use.RelayReceived, UploadedBytes: r.Use.Stored,

@@ -28,13 +28,15 @@ class FeedRecord:
     memory_bytes: int
     cpus: float
     disk_used_bytes: int
-    # The rest are totals since its creation, and never fall.
+    # These are totals since its creation, and never fall.
     running_seconds: float
     cpu_seconds: float
     memory_mib_seconds: float
     sent_bytes: int
     received_bytes: int
     uploaded_bytes: int
+    # Records may be missing before this one.
+    after_gap: bool = False
 
 
 def _record(r: Message) -> FeedRecord:
@@ -59,6 +61,7 @@ def _record(r: Message) -> FeedRecord:
         sent_bytes=int(r.get("sentBytes", 0)),
         received_bytes=int(r.get("receivedBytes", 0)),
         uploaded_bytes=int(r.get("uploadedBytes", 0)),
+        after_gap=r.get("afterGap", False),
     )
 
 

@@ -17,6 +17,8 @@ export interface FeedRecord extends Record<Figure, number> {
   by: string;
   cause: string;
   exitCode?: number;
+  /** Records may be missing before this one. */
+  afterGap?: boolean;
   metadata: Record<string, string>;
 }
 
@@ -28,7 +30,7 @@ export interface FeedOptions {
   connection?: Connection;
 }
 
-interface Sent extends Partial<Record<Figure, number | string>>, Pick<FeedRecord, "id" | "kind" | "state" | "by" | "exitCode"> {
+interface Sent extends Partial<Record<Figure, number | string>>, Pick<FeedRecord, "id" | "kind" | "state" | "by" | "exitCode" | "afterGap"> {
   time: string;
   name: string;
   cause?: string;

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Owed (controls.md): the feed "begins with the first upgraded leader", and a change of leader "loses and doubles nothing".
 # Trigger: the manual's upgrade from 235eed42, workers first. An upgraded controller has led, and then one that is not upgraded yet does.
-# Got: an actor that runs under that leader, on an upgraded worker, is never in the feed; another's suspension and resumption are missing. The cursors show no gap.
+# Got: an actor that runs under that leader, on an upgraded worker, is never in the feed; another's suspension and resumption are missing. The next record only tells of the gap.
 # Cause: version 4 makes no notes, and nothing keeps it from leading once a feed has begun. CONTROL=1 upgrades all controllers first.
 source "$(dirname "$0")/../lib.sh"
 source "$(dirname "$0")/mix.inc"
