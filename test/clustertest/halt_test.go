@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"bytes"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,4 +65,24 @@ func TestALostIndexForgetsNoHaltAndNoCordon(t *testing.T) {
 	c.kill("w2")
 	loseIndex("ready")
 	c.run("b", "w2")
+}
+
+func TestAHaltThatARecoveryBringsBackIsUndone(t *testing.T) {
+	t.Parallel()
+	const key = "control/holds"
+	c := newCluster(t, 1, 1)
+	must(c.Halt(c.ctx))(t)
+	c.eventually("the halt is stored", func() bool { _, _, err := c.store.Get(c.ctx, key); return err == nil })
+	halted, _, _ := c.store.Get(c.ctx, key)
+	woken := func() bool { now, _, err := c.store.Get(c.ctx, key); return err == nil && !bytes.Equal(now, halted) }
+	takeBack := c.keep(key)
+	must(c.Wake(c.ctx))(t)
+	c.eventually("its end is stored", woken)
+	takeBack()
+	c.announceRecovery()
+	c.eventually("its end is stored again", woken)
+	c.wipe("c1")
+	c.start("c1")
+	c.awaitReady()
+	c.run("a", "")
 }

@@ -34,6 +34,8 @@ type holdsCopy struct {
 	// stored is nil until the copy has been read, and after a failure. Unsure says that a write may yet land.
 	stored *placement.Holds
 	unsure bool
+	// after is the last recovery before that. The next one may take the copy back.
+	after *string
 }
 
 // readHolds takes a copy that is missing or damaged for an empty one.
@@ -95,10 +97,11 @@ func (t *Term) copyHolds(ctx context.Context) error {
 	var holds placement.Holds
 	var v version.Version
 	t.look(func(time.Duration) { holds, v = t.sched.Holds(), t.sched.Version() })
-	if v < version.StoredHolds || c.stored != nil && c.stored.Equal(holds) { // An older leader would let the copy go stale.
+	recovery := t.Heads.followed.Load()
+	if v < version.StoredHolds || c.stored != nil && c.stored.Equal(holds) && c.after == recovery { // An older leader would let the copy go stale.
 		return nil
 	}
-	c.stored = nil
+	c.stored, c.after = nil, recovery
 	old, etag, err := t.readHolds(ctx)
 	if err == nil && (c.unsure || !old.Equal(holds)) {
 		err = t.writeHolds(ctx, holds, etag)
