@@ -114,7 +114,10 @@ func Run(ctx context.Context, config Config) error {
 		}
 		public = &tls.Config{Certificates: []tls.Certificate{cert}}
 	} else if config.OwnCert && base.Scheme == "https" {
-		public = &tls.Config{Certificates: config.Identity.PublicTLS().Certificates}
+		if config.Domain != "" {
+			return fmt.Errorf("the bundle's certificate does not name *.%s: set tls-cert and tls-key to one that does, or scheme to http behind a proxy that has one", origins.domain)
+		}
+		public, origins.domain = &tls.Config{Certificates: config.Identity.PublicTLS().Certificates}, ""
 	}
 	config.Identity.RememberRevocations(config.Dir)
 	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
