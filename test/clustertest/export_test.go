@@ -88,3 +88,33 @@ func TestARevokedSignerStaysSoWhenTheStoreGoesBack(t *testing.T) {
 	check(t, c.TrustSigner(c.ctx, signer, false))
 	must(user.Import(c.ctx, "b", file))(t)
 }
+
+func TestAnEarlierKeysSignerCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	old, next := keyring.NewKey(0), keyring.NewKey(1)
+	c := newClusterWith(t, []keyring.Key{old}, 1, 1)
+	user := c.tenantWithASuspendedActor()
+	file, signer := must(exported(c.ctx, user))(t), must(c.DescribeKey(c.ctx, ""))(t).Signer
+	refused(t, c.TrustSigner(c.ctx, signer, true), connect.CodeFailedPrecondition, "change its key")
+	c.restartWith(old, next)
+	c.awaitKey(next)
+	must(user.Import(c.ctx, "b", file))(t)
+	check(t, c.TrustSigner(c.ctx, signer, true))
+	refused(t, errOf(user.Import(c.ctx, "c", file)), connect.CodePermissionDenied, "trusts")
+	check(t, c.TrustSigner(c.ctx, signer, false))
+	must(user.Import(c.ctx, "c", file))(t)
+}
+
+func TestAClusterWithoutAKeyKnowsItsExportsWhenTheStoreGoesBack(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, nil, 1, 1)
+	user, takeBack := c.tenantWithASuspendedActor(), c.keep(pki.RevokedOthersKey)
+	file := must(exported(c.ctx, user))(t)
+	signer := must(c.DescribeKey(c.ctx, ""))(t).Trusted[0]
+	c.kill("c1")
+	takeBack()
+	check(t, c.store.Delete(c.ctx, "access/signers/"+signer))
+	c.start("c1")
+	c.awaitReady()
+	must(user.Import(c.ctx, "b", file))(t)
+}

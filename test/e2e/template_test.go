@@ -150,3 +150,21 @@ func BenchmarkAHundredCopies(b *testing.B) {
 		})
 	}
 }
+
+func TestATemplatesCopyAndItsBackupBeginWithTheirOwnLog(t *testing.T) {
+	t.Parallel()
+	admin, file := localtest.Start(t, "--workers", "1"), t.TempDir()+"/backup"
+	admin.Run("run", "--name", "a", "--", "sh", "-c", "echo ready; exec sleep infinity")
+	awaitOutput(admin, "ready")
+	admin.Run("update", "a", "--shared")
+	c := admin.Tenant("acme")
+	c.Run("fork", "--template", "--suspended", "a", "copy")
+	admin.Run("export", "acme/copy", file)
+	c.Run("import", "back", file)
+	c.Run("resume", "copy")
+	for _, name := range []string{"copy", "back"} {
+		if log := c.Run("logs", "-o", "json", name); strings.Count(log, `"data"`) != 1 || !strings.Contains(log, "restored generation") {
+			t.Errorf("%s has the log %s", name, log)
+		}
+	}
+}

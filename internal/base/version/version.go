@@ -65,6 +65,9 @@ const FeedCopies Version = 6
 // FeedLeaps is the first version in which a feed's cursors leap at a recovery of the store.
 const FeedLeaps Version = 6
 
+// ExportHints is the first version whose exports tell how much their files take, and that their logs are a template's.
+const ExportHints Version = 6
+
 // StoredHolds is the first version whose leaders keep cordons and a halt in the store.
 const StoredHolds Version = 6
 

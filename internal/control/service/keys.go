@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -82,6 +83,12 @@ func (svc keyService) trust(ctx context.Context, signer string) error {
 }
 
 func (svc keyService) distrust(ctx context.Context, signer string) error {
+	if err := svc.term.Keys.Await(ctx); err != nil {
+		return err
+	}
+	if signer == svc.signer() {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "this cluster still signs its exports as %.16s: change its key first", signer)
+	}
 	since, err := svc.trustedSince(ctx, signer)
 	if err == nil {
 		err = svc.config.Revocations.Add(ctx, pki.RevokedOthersKey, pki.RevocationList{signerHolder(signer): max(since, time.Now().Unix())})
@@ -126,12 +133,24 @@ func (svc keyService) signingKey(ctx context.Context) (ed25519.PrivateKey, error
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	key, signer := ownSigner()
+	if err := svc.config.Revocations.Add(ctx, pki.RevokedOthersKey, pki.RevocationList{ownHolder(signer): 1}); err != nil {
+		return nil, err
+	}
 	return key, svc.trust(ctx, signer)
+}
+
+// ownHolder names a leader's [ownSigner] in a [pki.RevocationList], which nodes put back after a recovery of the store.
+func ownHolder(signer string) string { return "own-signer/" + signer }
+
+// signer returns that of [keyService.signingKey].
+func (svc keyService) signer() string {
+	_, own := ownSigner()
+	return cmp.Or(svc.config.Keys.Signer(), own)
 }
 
 // checkTrusted refuses a file that a tenant may have made up. A worker's kernel would mount the file system in it.
 func (svc keyService) checkTrusted(ctx context.Context, signer string) error {
-	if svc.config.Keys.HasSigned(signer) {
+	if own := svc.config.Keys.HasSigned(signer) || svc.config.Identity.RevokedUntil(ownHolder(signer)) > 0; own && svc.revokedUntil(signer) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)

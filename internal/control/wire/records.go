@@ -194,7 +194,7 @@ func (log Log) Send(space string, after *v1.Cursor, rolledBack, follow bool, sen
 		var notice []byte
 		// Records follow one another, apart from the unused end of a page.
 		switch skipped := int64(page.Floor(uint64(r.Offset))) - int64(page.Ceil(uint64(next))); {
-		case skipped > 0:
+		case skipped > 0 && !r.FollowsSkip():
 			notice = fmt.Appendf(nil, "skipped about %d bytes of output that are no longer kept\n", skipped)
 		case after != nil && passed != after.Offset && (passed > 0 || r.Offset < after.Offset) && r.Time.UnixNano() != after.UnixNanos:
 			notice = []byte("rolled back: the last of the output above was undone, and may come again\n")

@@ -150,7 +150,7 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []comm
 	if from := in.record.RestoredFrom; from > 0 {
 		note := fmt.Sprintf("restarted with the files of generation %d on %s, epoch %d", from, in.host.config.Node, head.Epoch)
 		in.event("start", "%s", note)
-		err = in.logs.Append(outlog.System, []byte(note+"\n"))
+		err = in.logs.Append(outlog.System, outlog.Opening(note, head.Latest().Template))
 	} else {
 		in.event("start", "started on %s, epoch %d", in.host.config.Node, head.Epoch)
 	}
@@ -177,7 +177,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
 	}
 	in.reportStranded()
-	if err := in.logs.Append(outlog.System, []byte(note+"\n")); err != nil {
+	if err := in.logs.Append(outlog.System, outlog.Opening(note, from.Template)); err != nil {
 		return err
 	}
 	if err := in.tree.Resume(); err != nil {

@@ -37,10 +37,20 @@ type Header struct {
 	CutAt      time.Time        `json:"cut_at"`
 	Needs      json.RawMessage  `json:"needs,omitempty"`
 	Footprint  format.Footprint `json:"footprint"`
-	// Afresh is as in [heads.Kept].
-	Afresh bool `json:"afresh,omitempty"`
+	// Afresh and Template are as in [heads.Kept].
+	Afresh   bool `json:"afresh,omitempty"`
+	Template bool `json:"template,omitempty"`
 	// Image is zero for an actor on its host's files.
 	Image images.Image `json:"image,omitzero"`
+}
+
+// encode leaves out the hints that h.Version lacks, as a reader refuses any field that it does not know.
+func (h Header) encode() ([]byte, error) {
+	h.Spec.Quiet, h.Spec.Punctual = 0, nil // An import is woken for no timer.
+	if h.Version < version.ExportHints {
+		h.Footprint.Files, h.Template = 0, false
+	}
+	return json.Marshal(h)
 }
 
 // Write writes the generation k of h, which the caller keeps from being collected. After an error, what it has written cannot be imported.
@@ -56,7 +66,7 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.V
 	}
 	header := Header{
 		Version: max(v, version.Named), Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
-		Generation: k.Generation, CutAt: g.Manifest.CutAt, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, Afresh: k.Afresh,
+		Generation: k.Generation, CutAt: g.Manifest.CutAt, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, Afresh: k.Afresh, Template: k.Template,
 	}
 	header.Spec.Args = h.CommandOf(k.Generation)
 	header.Spec.Name, header.Spec.URLSecret, header.Spec.RequestID = spec.Bare(h.Spec.Name), "", ""
@@ -72,7 +82,7 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.V
 		generations = []*packstore.Generation{image, g}
 	}
 	out := writer{newChunkWriter(w, key)}
-	if err := out.encoded(json.Marshal(header)); err != nil {
+	if err := out.encoded(header.encode()); err != nil {
 		return err
 	}
 	if err := out.encoded(format.EncodeRecord(g.State)); err != nil {

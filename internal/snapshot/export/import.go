@@ -99,7 +99,7 @@ func (im *Import) Store(ctx context.Context, first heads.Head) (_ heads.Head, er
 	}
 	first.State, first.Due, first.FirstName = heads.Suspended, true, spec.Qualify(im.Tenant, h.FirstName)
 	first.Generation, first.Needs, first.Footprint = h.Generation-1, h.Needs, h.Footprint
-	first.Push(heads.Kept{CutAt: h.CutAt, Manifest: u.Kept().Manifest, Afresh: h.Afresh})
+	first.Push(heads.Kept{CutAt: h.CutAt, Manifest: u.Kept().Manifest, Afresh: h.Afresh, Template: h.Template})
 	if h.Afresh {
 		first.Needs, first.Footprint.Memory = nil, 0
 	}

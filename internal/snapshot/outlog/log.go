@@ -3,6 +3,7 @@
 package outlog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -91,6 +92,21 @@ func (t *Log) Skip(_ context.Context, saved page.Space) error {
 		return err
 	}
 	return t.window.truncate(end)
+}
+
+const afterSkip = ", as a copy of a template\n"
+
+// Opening returns the line with which an instance begins its part of a log. Skipped says that [Log.Skip] has come before.
+func Opening(note string, skipped bool) []byte {
+	if skipped {
+		return []byte(note + afterSkip)
+	}
+	return []byte(note + "\n")
+}
+
+// FollowsSkip reports whether r is such a line, before which the log has never had anything.
+func (r Record) FollowsSkip() bool {
+	return r.Stream == System && bytes.HasSuffix(r.Data, []byte(afterSkip))
 }
 
 // Append adds data. Up to [MaxData] bytes of the System stream stay in one record.
