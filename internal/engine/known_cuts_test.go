@@ -40,3 +40,7 @@ func TestKnownAPauseVisitsEachOfACrowd(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownANewLimitOnProcessorTimeComesLate(t *testing.T) {
+	enginetest.RunC(t, "testdata/known.c", "late_limit")
+}

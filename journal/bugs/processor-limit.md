@@ -25,3 +25,19 @@ Only a kernel clock that can be set would make them agree, and there is none. So
 
 **Defined.** A second look considered counting the past wherever the process's C library has been diverted. The process of `later_limit` is such a one, and reads its clock by a system call all the same, which leaves no trace. So the proof stands.
 The known test became `TestANewLimitOnProcessorTimeCountsFromTheLastRestore`, and the manual has the rule.
+
+## The same limit, set again
+
+**Found by** a model as tester. A worker gave each job 3 s beyond its clock, which it read by a system call. After a move that gave the very limit that it had, so its past still counted, and `SIGXCPU` ended it early.
+
+| Option | Outcome |
+|---|---|
+| A hardware watchpoint that counts the kernel's writes to the limit | Built. The test machine refuses one on the kernel's memory (`EPERM`), so it was dropped |
+| Divert the C library's `setrlimit` | Reasoned only. The processes whose clocks start afresh are just those that cannot be diverted |
+| **Have the call wait at the turnstile** | Chosen |
+
+**Fix.** Only a soft limit below the hard one can be moved on for each job. An actor that is restored with such a process gets a filter under which a call that sets `RLIMIT_CPU` waits for the worker. That ends the watch, and rewrites its note first. It needs version 6.
+
+**Cost.** In those actors alone that call waits while the worker restarts, and a handler without `SA_RESTART` can end the wait with `EINTR`. We took that for milder than a kill.
+
+**Test.** `TestTheSameLimitOnProcessorTimeSetAgainCountsFromTheLastRestore` failed without it. That any new limit comes late stays a known issue, by the proof above.

@@ -11,7 +11,21 @@ static void sockets(void) {
 	for (;;) pause();
 }
 
+// The child has used up its limit as it sets that.
+static void late_limit(void) {
+	int status;
+	if (!fork()) {
+		while (clock() < 1.1 * CLOCKS_PER_SEC) {}
+		checkpoint();
+		CHECK(!setrlimit(RLIMIT_CPU, &(struct rlimit){1, 1}));
+		while (clock() < 1.6 * CLOCKS_PER_SEC) {}
+		_exit(0);
+	}
+	CHECK(wait(&status) > 0 && status == SIGKILL);
+}
+
 int main(int argc, char **argv) {
+	if (!strcmp(argv[1], "late_limit")) late_limit();
 	if (!strcmp(argv[1], "sockets")) sockets();
 	cut();
 }

@@ -161,7 +161,7 @@ func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages trial
 	if err := b.startSandbox(ctx, config); err != nil {
 		return err
 	}
-	if err := b.join(); err != nil {
+	if err := b.join(needs); err != nil {
 		return err
 	}
 	return in.listen()
