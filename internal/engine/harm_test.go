@@ -139,7 +139,7 @@ func TestFreezeDuringACut(t *testing.T) {
 	finishRestless(t, out)
 }
 
-// A freeze or the worker's death can fall between the calls that open and close it.
+// Under an earlier release, a freeze or the worker's death could fall between the calls that open and close it.
 func TestAUserfaultfdThatACutLeftBehindBlocksNoOther(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

@@ -5,7 +5,7 @@
 **Fix.** After `EMFILE` the call is made in a child that shares the memory and has an empty table of descriptors. A process whose limit is 0 stays untracked, and gets the [last-resort pause](cut-4-fork-for-each-task.md).
 Raising the child's limit from the worker was tried, and is not permitted without `CAP_SYS_RESOURCE`.
 
-**Cost.** The child uses a pid. If the worker dies in that moment, the program keeps a zombie that only `__WALL` shows.
+**Cost.** The child uses a pid. A worker's death in that moment [left a zombie](what-a-killed-worker-leaves-in-an-actor.md).
 
 **Test.** `TestAProgramWithNoFreeDescriptorIsTracked` failed without the child. `no-free-descriptor.sh` passes.
 

@@ -31,10 +31,9 @@ func (ns *namespace) saveQueues(st *State) error {
 		}
 		q := &Queue{Object: ns.object(id, status.perm), Capacity: status.capacity}
 		st.Queues = append(st.Queues, q)
-		save := func() error { return q.saveMessages(&status) }
-		err := save()
+		err := q.saveMessages(&status)
 		if errors.Is(err, unix.EINVAL) { // The kernel copies no message that is over the present limit.
-			err = ns.lifting(sizeLimit, save)
+			err = q.peekMessages(int(status.count))
 		}
 		return err
 	})
@@ -42,7 +41,7 @@ func (ns *namespace) saveQueues(st *State) error {
 
 func (q *Queue) saveMessages(status *queueStatus) error {
 	buf := make([]byte, typeSize+status.bytes)
-	for i := len(q.Messages); i < int(status.count); i++ {
+	for i := range int(status.count) {
 		n, err := msgrcv(q.ID, buf, i, msgCopy|unix.IPC_NOWAIT)
 		if err != nil {
 			return fmt.Errorf("copy from message queue %d: %w", q.ID, err)

@@ -64,7 +64,7 @@ func (ns *namespace) charge(n int64) error {
 }
 
 // Capture saves the namespace. Every process of the actor must be stopped and in
-// procs. It runs calls in them only for semaphores, and for a message over the limit.
+// procs. It runs calls in them only for semaphores.
 func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
 	ns, st := &namespace{sb: sb, procs: map[pidns.ActorPID]*tracee.Process{}}, &State{LastIDs: readLastIDs(procs[0])}
 	for _, p := range procs {

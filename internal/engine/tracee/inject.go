@@ -176,19 +176,25 @@ func (t *Thread) stepLocked(c inject.Call) (r inject.Result, err error) {
 
 // pointAtCall has the thread go on with c, and returns the call's buffers. The space must be locked.
 func (t *Thread) pointAtCall(c inject.Call) (b inject.Batch, err error) {
-	// A program's thread runs from the niche when it can, because that outlasts the
-	// scratch. A new process avoids the niche, because a restore moves its vDSO.
-	base := t.Process.space.scratch
-	switch size := inject.BufferSize(c.Args...); {
-	case size > scratchSize-inject.FrameSize:
-		return b, unix.E2BIG
-	case base == 0 || size == 0 && !t.Process.made:
-		if base, err = t.Process.nicheLocked(); err != nil {
-			return b, err
-		}
+	base, err := t.placeForCallLocked(inject.BufferSize(c.Args...))
+	if err != nil {
+		return b, err
 	}
 	b = inject.LayOutOne(t.caller(), base, c)
 	return b, t.pointAt(&b.Code, b.Entry)
+}
+
+// placeForCallLocked returns the address for one whose buffers have that size. A program's thread runs from the niche when it can,
+// because that outlasts the scratch. A new process avoids the niche, because a restore moves its vDSO.
+func (t *Thread) placeForCallLocked(size int) (uint64, error) {
+	switch scratch := t.Process.space.scratch; {
+	case size > scratchSize-inject.FrameSize:
+		return 0, unix.E2BIG
+	case scratch == 0 || size == 0 && !t.Process.made:
+		return t.Process.nicheLocked()
+	default:
+		return scratch, nil
+	}
 }
 
 // finishCall runs the thread to the end of its next system call.

@@ -1,5 +1,6 @@
 // Each scene sets objects up, is moved, and checks them.
 #include <mqueue.h>
+#include <sys/inotify.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -115,6 +116,22 @@ static void lowered_limits(void) {
 	CHECK(msgrcv(queue, &m, 100, 0, IPC_NOWAIT) == 100 && semctl(sets[1], 4, GETVAL) == 3 && mq_receive(unlinked, m.text, 16, 0) == 1);
 }
 
+// A cut that lifted the limit for a moment would leave it so if the worker died then.
+static void messages_over_the_limit(void) {
+	static struct { long type; char text[8192]; } m, got;
+	int queue = -1, watcher = inotify_init1(IN_NONBLOCK), sizes[] = {0, 9, 4048, 4049, 8136, 8137, 8192};
+	for (int i = 0; i < 70; i++) queue = msgget(IPC_PRIVATE, 0600);
+	for (int i = 0; i < 8192; i++) m.text[i] = rand();
+	for (m.type = 1; m.type <= 7; m.type++) CHECK(!msgsnd(queue - m.type / 2, &m, sizes[m.type - 1], IPC_NOWAIT));
+	set_limit("/proc/sys/kernel/msgmax", "8\n");
+	CHECK(open("/proc/sys/kernel/msgmax", O_RDONLY) >= 0 && inotify_add_watch(watcher, "/proc/sys/kernel/msgmax", IN_MODIFY) > 0);
+	cut();
+	CHECK(read(watcher, &got, sizeof got) < 0 && !close(watcher));
+	checkpoint();
+	for (m.type = 1; m.type <= 7; m.type++)
+		CHECK(msgrcv(queue - m.type / 2, &got, 8192, 0, IPC_NOWAIT) == sizes[m.type - 1] && !memcmp(&m, &got, 8 + sizes[m.type - 1]));
+}
+
 // An unlinked queue is made after the others.
 static void unlinked_over_limits(void) {
 	CHECK(mq_open("/gone", O_RDWR | O_CREAT, 0600, NULL) >= 0 && !mq_unlink("/gone") && mq_open("/a", O_CREAT, 0600, NULL) >= 0);
@@ -144,6 +161,6 @@ static void settings(void) {
 
 int main(int argc, char **argv) {
 	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues) SCENE(lowered_limits)
-	SCENE(unlinked_over_limits) SCENE(settings)
+	SCENE(unlinked_over_limits) SCENE(settings) SCENE(messages_over_the_limit)
 	return 2;
 }
