@@ -2,7 +2,9 @@ package hostproc
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -25,4 +27,13 @@ func ReadLimits(pid pidns.HostPID) (limits []unix.Rlimit, _ error) {
 		limits = append(limits, unix.Rlimit{Cur: number(fields[0]), Max: number(fields[1])})
 	}
 	return limits, err
+}
+
+// SignalQueueIsFull reports whether a thread's user has as many queued as its limit allows.
+func SignalQueueIsFull(tid pidns.HostPID) bool {
+	var queued, limit uint64
+	status, _ := ReadFile(Path(tid, "status")) // One that has gone has none.
+	_, numbers, _ := strings.Cut(string(status), "\nSigQ:")
+	_, err := fmt.Sscanf(numbers, "%d/%d", &queued, &limit)
+	return err == nil && queued >= limit
 }

@@ -58,7 +58,7 @@ func TestDebuggers(t *testing.T) {
 	if err := engine.CanLandlock(); err != nil {
 		t.Skip(err)
 	}
-	run(t, "debuggers", "landlocked", "entered", "no_signals", "idle_register", "other_user", "queued_signals")
+	run(t, "debuggers", "landlocked", "entered", "no_signals", "idle_register", "other_user", "queued_signals", "full_queue", "full_queue_unseen")
 }
 
 func TestLostRights(t *testing.T) {

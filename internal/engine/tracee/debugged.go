@@ -230,7 +230,9 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	case info.Signal() == sent && code == byTkill:
 		d.Stop, sent = AtTrap, 0
 	default:
-		d.Stop, d.Info, d.Resume = AtSignal, info[:], 0
+		if d.Stop, d.Info, d.Resume = AtSignal, info[:], 0; l.lacksRoomForItsSignal() {
+			return 0, Unsupported("it at a signal from a full queue, until its debugger has waited for it")
+		}
 	}
 	if d.Resume != 0 {
 		restart.UndoInterruption(&l.Regs)

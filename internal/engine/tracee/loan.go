@@ -98,7 +98,8 @@ func (l *loan) giveBack() (err error) {
 	if stranger, _ := l.isStranger(); stranger { // The attach tells of any other failure.
 		guise, err = l.findDisguise()
 	}
-	unqueued := d.Stop == AtSignal && le.Uint32(d.Info) >= firstRealTime
+	sig := l.leadingSignal()
+	unqueued := sig >= firstRealTime
 	if err == nil && l.state == stopped && unqueued {
 		err = l.tracer.group.alone(l.Thread, func() error {
 			queued, err := l.queueInFront(d.Info)
@@ -113,7 +114,7 @@ func (l *loan) giveBack() (err error) {
 		err = l.do(l.leaveParked)
 	}
 	if err == nil && unqueued {
-		err = l.queueRealTime(unix.Signal(le.Uint32(d.Info)))
+		err = l.queueRealTime(sig)
 	}
 	if err != nil {
 		return err
@@ -126,7 +127,7 @@ func (l *loan) giveBack() (err error) {
 		calls = append(calls, l.hideAgain(guise)...)
 	}
 	calls = append(calls, l.request(unix.PTRACE_SETOPTIONS, 0, options))
-	calls = append(calls, l.leadToStop()...)
+	calls = append(calls, l.leadToStop(sig)...)
 	for _, n := range watchRegisters {
 		if value, ok := d.Watchpoints[n]; ok {
 			calls = append(calls, l.request(unix.PTRACE_POKEUSR, debugRegisters+8*n, value))
@@ -144,6 +145,35 @@ func (l *loan) giveBack() (err error) {
 
 // firstRealTime is the kernel's SIGRTMIN.
 const firstRealTime = 32
+
+// leadingSignal returns the one that takes the thread back to its stop, if that is at a signal. Once the debugger has waited for
+// the stop, only the siginfo tells which it was. A signal that needs no room in the queue then serves for a real-time one.
+func (l *loan) leadingSignal() unix.Signal {
+	if l.Debug.Stop != AtSignal {
+		return 0
+	}
+	own := unix.Signal(le.Uint32(l.Debug.Info))
+	if own < firstRealTime || !l.Debug.Reported {
+		return own
+	}
+	status, _ := hostproc.ReadStatus(l.Tid) // The attach tells of one that has gone.
+	for _, sig := range []unix.Signal{unix.SIGSTKFLT, unix.SIGPWR, unix.SIGXFSZ, unix.SIGWINCH} {
+		if status.Pending&(1<<(sig-1)) == 0 {
+			return sig
+		}
+	}
+	return own
+}
+
+// lacksRoomForItsSignal reports whether the thread would take a queued one in place of that which leads it back.
+func (l *loan) lacksRoomForItsSignal() bool {
+	sig := l.leadingSignal()
+	if sig < firstRealTime {
+		return false
+	}
+	status, _ := hostproc.ReadStatus(l.Tid) // One that has gone has none.
+	return status.Pending&(1<<(sig-1)) != 0 && hostproc.SignalQueueIsFull(l.Tid)
+}
 
 // queueInFront queues a real-time signal before those of its number that wait for the thread, and reports whether there were
 // any and it could. The kernel only appends, so the thread takes each of the others and sends it to itself again.
@@ -196,7 +226,7 @@ func (l *loan) leaveParked() error {
 }
 
 // leadToStop returns the debugger's calls that take the newly attached thread to its stop, with its registers.
-func (l *loan) leadToStop() (calls []inject.Call) {
+func (l *loan) leadToStop(sig unix.Signal) (calls []inject.Call) {
 	d, regs, stop := l.Debug, l.Regs, l.Debug.Stop
 	entry := l.Regs
 	if l.Waiting() {
@@ -229,7 +259,6 @@ func (l *loan) leadToStop() (calls []inject.Call) {
 	case stop == AtTrap:
 		calls = nil
 	case stop == AtSignal:
-		sig := le.Uint32(d.Info)
 		calls = []inject.Call{l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1))))}
 		if sig < firstRealTime {
 			calls = append(calls, inject.NewCall(unix.SYS_TKILL, l.id(), sig))

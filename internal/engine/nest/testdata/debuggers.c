@@ -41,7 +41,7 @@ static void no_signals(void) {
 	CHECK(!ptrace(PTRACE_CONT, child, 0, 40) && waitpid(child, &status, 0) == child && status == 40);
 }
 
-static void queued_signals(void) {
+static void queue_signals(int to_the_limit) {
 	siginfo_t info;
 	CHECK(!prctl(PR_SET_DUMPABLE, 1));
 	pid_t child = seized_child();
@@ -49,6 +49,7 @@ static void queued_signals(void) {
 		info = (siginfo_t){.si_signo = 40, .si_code = SI_QUEUE, .si_int = value};
 		CHECK(!syscall(SYS_rt_tgsigqueueinfo, child, child, 40, &info) && (value > 1 || waitpid(child, NULL, 0) == child));
 	}
+	CHECK(!to_the_limit || !prlimit(child, RLIMIT_SIGPENDING, &(struct rlimit){3, 3}, NULL));
 	cut();
 	checkpoint();
 	for (int value = 1; value <= 4; value++) {
@@ -56,6 +57,24 @@ static void queued_signals(void) {
 		CHECK(!ptrace(PTRACE_GETSIGINFO, child, 0, &info) && info.si_signo == 40 && info.si_int == value);
 	}
 	CHECK(!ptrace(PTRACE_PEEKSIGINFO, child, &(struct __ptrace_peeksiginfo_args){.nr = 1}, &info) && !kill(child, SIGKILL));
+}
+
+static void queued_signals(void) { queue_signals(0); }
+static void full_queue(void) { queue_signals(1); }
+
+// The debugger has yet to wait for the stop, so only that very signal could make it again.
+static void full_queue_unseen(void) {
+	siginfo_t info = {.si_signo = 40, .si_code = SI_QUEUE, .si_int = 7};
+	CHECK(!prctl(PR_SET_DUMPABLE, 1));
+	pid_t child = seized_child();
+	for (int i = 0; i < 2; i++) CHECK(!syscall(SYS_rt_tgsigqueueinfo, child, child, 40, &info) && !waitid(P_PID, child, &(siginfo_t){0}, WSTOPPED | WNOWAIT));
+	CHECK(!prlimit(child, RLIMIT_SIGPENDING, &(struct rlimit){1, 1}, NULL));
+	refused("full queue");
+	CHECK(waitpid(child, NULL, 0) == child);
+	checkpoint();
+	CHECK(!ptrace(PTRACE_CONT, child, 0, 0) && waitpid(child, NULL, 0) == child && !ptrace(PTRACE_GETSIGINFO, child, 0, &info) && info.si_int == 7);
+	int status;
+	CHECK(!ptrace(PTRACE_CONT, child, 0, 40) && waitpid(child, &status, 0) == child && status == 40);
 }
 
 static void idle_register(void) {
@@ -88,6 +107,6 @@ static void other_user(void) {
 int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"landlocked", landlocked}, {"entered", entered}, {"no_signals", no_signals}, {"idle_register", idle_register}, {"other_user", other_user},
-		{"queued_signals", queued_signals},
+		{"queued_signals", queued_signals}, {"full_queue", full_queue}, {"full_queue_unseen", full_queue_unseen},
 	}, argv);
 }
