@@ -160,4 +160,4 @@ I did not see where the cut fell; `test/known/sandboxes/mounts-get-other-ids.sh`
 | Leave `mnt_id` out of `fdinfo` | Reasoned only. A copy of Codex's check then goes by the device. But every process's `fdinfo` would need a cover, and `statx` and `name_to_handle_at` give the id too |
 | Show ids of the actor's own | Reasoned only. It is the one whole fix: the worker would serve `mountinfo` and `fdinfo` in every proc, and answer those two calls, `statmount` and `listmount`. That is a round trip for each `statx`, which stalls while the worker restarts |
 
-None was built in. The second is the cheapest next step, and would not pass the known issue's test.
+The second [has since been built](bugs/mounts-get-other-ids.md).

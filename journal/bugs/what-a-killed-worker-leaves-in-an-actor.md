@@ -11,5 +11,6 @@
 The first test failed before its fix. The second kills the tracer between the two calls, and fails if the second call is left to the tracer.
 
 **A memfd's fresh write lease** can no longer be broken where the kernel has BTF. That needed a look at the leases and an open while the actor ran, and copying ahead now stops the actor for both.
+A loop that takes and drops such a lease was asked for 60 checkpoints. With eef90c09 `SIGIO` ended it after 9 had been saved. It now runs on.
 
 **Cost.** None. Arming a process takes one request less.

@@ -33,6 +33,7 @@ type Tracker struct {
 	sb         *sandbox.Sandbox
 	version    *version.Cluster
 	patience   patience
+	mountIDs   mountIDWait
 	watchLists watchLists
 	shapes     map[watchKey]fileref.Watched
 	long       longFiles // the garbage collector closes the last ones
@@ -79,6 +80,7 @@ type description struct {
 	// unread is the size of an inotify queue, and hidden the same if it could not be read.
 	unread, hidden int
 	adders         []Adder
+	showsMountIDs  bool
 }
 
 type inode struct{ dev, ino uint64 }
@@ -133,7 +135,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		return nil, err
 	}
 	describeRest := func() error { return parallel.Each(rest, 32, c.describe) }
-	if err := script.Steps(c.checkCount, describeRest, c.checkCount, c.captureSocketsAndEpolls); err != nil {
+	if err := script.Steps(c.checkCount, describeRest, c.awaitMountIDs, c.checkCount, c.captureSocketsAndEpolls); err != nil {
 		return nil, err
 	}
 	if view != nil && CrossCheck {
@@ -338,6 +340,7 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, found fi
 		link = "/proc" + found.At.Entry
 	}
 	d.notePlace(fd, link)
+	d.showsMountIDs = showsMountIDs.MatchString(link)
 	if err := c.checkMountList(d, link); err != nil {
 		return err
 	}
