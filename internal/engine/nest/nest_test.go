@@ -37,7 +37,8 @@ func run(t *testing.T, file string, names ...string) {
 }
 
 func TestProcesses(t *testing.T) {
-	run(t, "processes", "users", "unmapped", "pids", "job", "ended", "signals", "ipc", "zygote", "shut_out", "fleeting", "split", "left_behind", "overtaken", "settings")
+	run(t, "processes", "users", "unmapped", "pids", "job", "ended", "signals", "ipc", "zygote", "shut_out", "fleeting", "split", "left_behind", "overtaken", "settings",
+		"undumpable")
 }
 
 func TestMounts(t *testing.T) {

@@ -170,7 +170,11 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process, domain landlock.Dom
 		return err
 	}
 	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
-	if !inherits && saved.needsExec(tree.saved[saved.Parent]) {
+	to, parent := tree.routeOf(saved.Pid), tree.saved[saved.Parent]
+	if err := tree.follow(first, to.inside); err != nil {
+		return err
+	}
+	if !inherits && (saved.needsExec(parent) || saved.mayExecInside(parent) && to.born.In[nest.User] == saved.namespaces().In[nest.User]) {
 		if err := tree.execInit(first.Process, saved.Pid); err != nil {
 			return fmt.Errorf("mark pid %d as having executed a program: %w", saved.Pid, err)
 		}

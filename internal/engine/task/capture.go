@@ -124,6 +124,7 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 		}
 		if readable() {
 			c.readReport(p)
+			c.readExecUsers(p)
 		}
 	}
 	memo.learnt = c.learnt

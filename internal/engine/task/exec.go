@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -23,6 +24,30 @@ const forkedOnly = 0x40
 // needsExec reports whether anyone could tell that p has not executed a program, and whether it may.
 func (p *Process) needsExec(parent *Process) bool {
 	return p.Executed && parent != nil && parent.Session == p.Session && p.Shares&^unix.CLONE_FS == 0
+}
+
+// readExecUsers sets [Process.OpenToItsRoot].
+func (c *capturer) readExecUsers(p *tracee.Process) {
+	saved := c.procs[p.Tgid]
+	if saved.Dumpable {
+		return
+	}
+	var r kernel.Reader
+	_, actors := c.init.Threads[0].Namespaces(&r)
+	_, own := p.Threads[0].Namespaces(&r)
+	if own == actors {
+		return
+	}
+	holder, kind := "mm", "mm_struct"
+	if kernel.Has("task_struct", "exec_state") {
+		holder, kind = "exec_state", "task_exec_state"
+	}
+	saved.OpenToItsRoot = r.Field(kind, r.Field("task_struct", r.FindTask(p.Pid), holder), "user_ns") == own && r.Err == nil
+}
+
+// mayExecInside reports whether p needs an exec in its user namespace for that, which would change nothing else that it has.
+func (p *Process) mayExecInside(parent *Process) bool {
+	return p.OpenToItsRoot && p.Shares == 0 && p.LoginUID == nil && (p.Executed || parent == nil || parent.Session != p.Session)
 }
 
 // Fresh returns the pids of the processes that Build marks so, which it can only if they inherit no memory.

@@ -40,6 +40,8 @@ type route struct {
 	// before, and forks it. If founds is set, the namespace begins with it.
 	crosses, founds bool
 	before          []move
+	// inside, if there are any, are the moves that it makes at birth, so as to execute in its user namespace.
+	inside []move
 	// born is its place after those.
 	born place
 	// early comes before it has threads, and late when the tree is whole.
@@ -74,17 +76,23 @@ func (s *State) findRoutes(steps []step) (map[pidns.ActorPID]*route, error) {
 	if s.Nested == nil {
 		return nil, nil
 	}
-	routes, err := s.tryRoutes(steps, false)
-	if err != nil { // A parent may have forked before it entered a user namespace and made its threads.
-		if delayed, failure := s.tryRoutes(steps, true); failure == nil {
-			return delayed, nil
+	routes, err := s.tryRoutes(steps, false, false)
+	delay := err != nil // A parent may have forked before it entered a user namespace and made its threads.
+	if delay {
+		if delayed, failure := s.tryRoutes(steps, true, false); failure == nil {
+			routes, err = delayed, nil
+		}
+	}
+	if err == nil && slices.ContainsFunc(s.Processes, func(p *Process) bool { return p.OpenToItsRoot }) {
+		if exact, failure := s.tryRoutes(steps, delay, true); failure == nil {
+			return exact, nil
 		}
 	}
 	return routes, err
 }
 
-// tryRoutes has each process make its threads at its birth, or with delay as late as it can.
-func (s *State) tryRoutes(steps []step, delay bool) (map[pidns.ActorPID]*route, error) {
+// tryRoutes has each process make its threads at its birth, or with delay as late as it can. With inside it plans [route.inside] too.
+func (s *State) tryRoutes(steps []step, delay, inside bool) (map[pidns.ActorPID]*route, error) {
 	r := &router{State: s.Nested, routes: map[pidns.ActorPID]*route{initPid: {place: place{ids: &Credentials{}, group: initPid}}}, founded: map[nest.ID]bool{}}
 	saved, sharesDirectories := map[pidns.ActorPID]*Process{}, map[pidns.ActorPID]bool{}
 	for _, p := range s.Processes {
@@ -123,6 +131,9 @@ func (s *State) tryRoutes(steps []step, delay bool) (map[pidns.ActorPID]*route, 
 			}
 			r.routes[p.Pid], to.group, birthGroup = to, cmp.Or(birthGroup, to.group), 0
 			r.cross(to, p)
+			if user := p.namespaces().In[nest.User]; inside && user != to.In[nest.User] && p.mayExecInside(saved[p.Parent]) {
+				to.inside = r.enter(to, p, user, true)
+			}
 			to.born = to.place
 			switch threaded := len(p.Threads) > 1 || p.Exited != nil; {
 			case len(p.Threads) == 0:

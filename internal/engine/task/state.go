@@ -84,6 +84,9 @@ type Process struct {
 	Limits    []unix.Rlimit `cbor:",omitempty"`
 	Subreaper bool          `cbor:",omitempty"`
 	Dumpable  bool          `cbor:",omitempty"`
+	// OpenToItsRoot says that it is undumpable, and has executed a program in the sandbox's user namespace that it is in.
+	// Whoever has CAP_SYS_PTRACE there may then inspect it.
+	OpenToItsRoot bool `cbor:",omitempty"`
 	// Merges says that it has asked for all its memory to be merged with equal pages.
 	Merges bool `cbor:",omitempty"`
 	// Membarrier holds the commands by which the process has registered, as bits.

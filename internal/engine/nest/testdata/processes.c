@@ -315,8 +315,35 @@ static void settings(void) {
 	checkpoint();
 }
 
+static void hide(void) { _exit(prctl(PR_SET_DUMPABLE, 0) || write(1, "x", 1) != 1 || pause()); }
+
+// The kernel judges an undumpable process by the user namespace in which it last executed a program.
+static void undumpable(void) {
+	char link[2][32], target[99];
+	pid_t children[2];
+	int ready[2];
+	enter(0, 0);
+	CHECK(!pipe(ready));
+	for (int executes = 0; executes < 2; executes++) {
+		if (!(children[executes] = fork())) {
+			CHECK(dup2(ready[1], 1) == 1 && !close(2) && setsid() > 0);
+			if (executes) execl("/proc/self/exe", "processes", "hide", "0", NULL);
+			hide();
+		}
+		sprintf(link[executes], "/proc/%d/cwd", children[executes]);
+		CHECK(read(ready[0], target, 1) == 1);
+	}
+	for (int i = 0; i < 3; i++) {
+		if (i) checkpoint();
+		FAILS(readlink(link[0], target, sizeof target), EACCES);
+		CHECK(readlink(link[1], target, sizeof target) > 0);
+	}
+}
+
 int main(int argc, char **argv) {
+	if (!strcmp(argv[1], "hide")) hide();
 	return run_named((struct test[]){
+		{"undumpable", undumpable},
 		{"users", users}, {"unmapped", unmapped}, {"pids", pids}, {"job", job}, {"ended", ended},
 		{"signals", signals}, {"ipc", ipc}, {"zygote", zygote}, {"shut_out", shut_out}, {"fleeting", fleeting}, {"split", split},
 		{"left_behind", left_behind}, {"overtaken", overtaken}, {"settings", settings},
