@@ -4,7 +4,7 @@
 
 **Fix.** The deputy holds the threads until its connections to the worker end. An errand that is a list of calls shares the worker's descriptors, and so kept them open already. The keeper now gets a copy of one with each job. The second of sleep follows that, and stays for a deputy that dies too.
 
-**Cost.** One more descriptor with each job, so a requeue takes one client fewer. A keeper that hangs after the worker's death holds that actor until it is killed.
+**Cost.** One more descriptor with each job, so a requeue takes one client fewer. A keeper that hangs holds that actor [for 30 s](a-helper-that-stands-still.md).
 
 **A keeper that is killed** in a job puts nothing back, with or without the worker: no process is left that knows the queue. It now tells the deputy when a job begins and ends, and the deputy kills an actor whose job did not end, which is then restored. `TestAnActorDiesWithAKeeperThatHoldsItsQueue` fails without that.
 

@@ -3,6 +3,7 @@
 package helper
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -77,7 +78,15 @@ func (a *Process) Conn(patience time.Duration) (*os.File, error) {
 }
 
 // Kill ends the helper behind a connection from Conn, if it still runs. The next Conn starts another.
-func (a *Process) Kill(conn *os.File) {
+func (a *Process) Kill(conn *os.File) { a.signal(conn, unix.SIGKILL) }
+
+// Continue lets that helper go on, in case a signal has stopped it.
+func (a *Process) Continue(conn *os.File) { a.signal(conn, unix.SIGCONT) }
+
+// ContinueAfter is how long a helper may be silent before it is worth that.
+const ContinueAfter = time.Second
+
+func (a *Process) signal(conn *os.File, sig unix.Signal) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.last == nil {
@@ -85,12 +94,27 @@ func (a *Process) Kill(conn *os.File) {
 	}
 	select {
 	case <-a.last.done:
-		if a.last.conn == conn {
-			_ = a.last.process.Kill() // It may have ended by itself.
+		if a.last.conn != conn {
+			return
+		}
+		if _ = a.last.process.Signal(sig); sig == unix.SIGKILL { // It may have ended by itself.
 			a.last = nil
 		}
 	default:
 	}
+}
+
+// Hasten has that helper continued, and after so long killed, until done is called. Time in which this process stands still does not count.
+func (a *Process) Hasten(conn *os.File, patience time.Duration) (done func()) {
+	ctx, done := context.WithCancel(context.Background())
+	go func() {
+		for left := patience; timers.Sleep(ctx, ContinueAfter) == nil; left -= ContinueAfter {
+			if a.Continue(conn); left <= 0 {
+				a.Kill(conn)
+			}
+		}
+	}()
+	return done
 }
 
 func (a *Process) current() *start {

@@ -68,6 +68,7 @@ func (j Job[In, Out]) Run(shield Shield, in In, fds ...int) (out Out, err error)
 		return out, err
 	}
 	err = shield(func(latch int) (err error) {
+		defer keeper.Hasten(conn, tracee.ErrandPatience)()
 		if err = j.ask(conn, in, fds, latch); err == nil {
 			out, err = receive[Out](conn)
 		}

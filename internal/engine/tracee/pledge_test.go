@@ -18,7 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// killing is a job that kills those whom it names, of the ptrace server, the worker and the keeper.
+// killing is a job that kills those whom it names, of the ptrace server, the worker and the keeper. It may also stop or hang.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
 	if strings.Contains(who, "server") {
 		helpers, _ := tracee.Walk(pidns.HostPID(os.Getppid()))
@@ -33,6 +33,12 @@ var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{},
 	}
 	if strings.Contains(who, "keeper") {
 		err = unix.Kill(os.Getpid(), unix.SIGKILL)
+	}
+	if who == "stops" {
+		err = unix.Kill(os.Getpid(), unix.SIGSTOP)
+	}
+	for victim, _ := strconv.Atoi(os.Getenv("VICTIM")); strings.HasSuffix(who, "hangs") && unix.Kill(victim, 0) == nil; {
+		time.Sleep(100 * time.Millisecond)
 	}
 	return none, err
 })

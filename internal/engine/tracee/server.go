@@ -40,6 +40,7 @@ func serveServer(conn *os.File) {
 	var all sync.WaitGroup
 	defer func() {
 		defer repeat(10*time.Millisecond, reapServed)()
+		defer repeat(ErrandPatience/errandLooks, endErrands())()
 		all.Wait()
 	}()
 	for {
@@ -53,6 +54,31 @@ func serveServer(conn *os.File) {
 		for _, conn := range conns {
 			all.Go(func() { e.serve(conn) })
 		}
+	}
+}
+
+// errandLooks is in how many steps [ErrandPatience] is counted, so that a time in which the whole host stood still is only one.
+const errandLooks = 10
+
+// endErrands returns a function, for after the worker's death, whose last call ends the connections that hung errands have kept open.
+func endErrands() func() {
+	looks := 0
+	return func() {
+		if looks++; looks == errandLooks {
+			for g := range serverTracers.Range {
+				g.(*serverTracer).giveUp()
+			}
+		}
+	}
+}
+
+// giveUp kills the tree if the tracer still waits for requests, as an errand may yet change it.
+func (g *serverTracer) giveUp() {
+	g.servedMu.Lock()
+	defer g.servedMu.Unlock()
+	if g.conn >= 0 {
+		g.givenUp.Store(true)
+		_ = unix.Shutdown(g.conn, unix.SHUT_RD) // It is a socket.
 	}
 }
 
@@ -80,6 +106,14 @@ type serverTracer struct {
 	clones   map[pidns.HostPID]bool // The other threads that it holds.
 	root     *os.Process            // It may have ended, and its id be another's.
 	pledges  int
+	conn     int // It is -1 once that has ended. servedMu guards it.
+	givenUp  atomic.Bool
+}
+
+func (g *serverTracer) forgetConn() {
+	g.servedMu.Lock()
+	defer g.servedMu.Unlock()
+	g.conn = -1
 }
 
 // enforcePledges kills the tree if an errand has died. While one lives, the worker sends no request, and the connection does not end.
@@ -111,12 +145,13 @@ func (e *servedGroup) serve(conn int) {
 	runtime.LockOSThread()
 	client := ptrace.Accept(conn)
 	defer client.Close()
-	g := &serverTracer{served: map[pidns.HostPID]*servedThread{}, clones: map[pidns.HostPID]bool{}}
+	g := &serverTracer{conn: conn, served: map[pidns.HostPID]*servedThread{}, clones: map[pidns.HostPID]bool{}}
 	g.tracer = tracer{group: e.Group, port: ptrace.Direct{}, holder: pidns.HostPID(unix.Gettid())}
 	g.runner.Store(int64(g.holder)) // All that it does is one job.
 	serverTracers.Store(g, nil)
 	defer serverTracers.Delete(g)
 	defer g.setRoot(0)
+	defer g.forgetConn()
 	hurry(g.holder)
 	for list := client.Next(); list != nil; list = client.Next() {
 		if list[0].Op == ptrace.OpPledge {
@@ -150,8 +185,9 @@ func (e *servedGroup) serve(conn int) {
 		}
 		client.Reply()
 	}
+	g.forgetConn()
 	g.enforcePledges()
-	if e.staked.Load() {
+	if e.staked.Load() || g.givenUp.Load() {
 		g.killTree()
 	}
 	// No thread goes on before all are parked, or it could rewrite code that runs with no filter.

@@ -73,6 +73,9 @@ func (p *Process) Shield(f func(latch int) error) (err error) {
 // WantedShield reports whether [Process.Shield] has been called, even in vain.
 func (g *Group) WantedShield() bool { return g.shield.wanted.Load() }
 
+// ErrandPatience is how long a process with a shield's latch may hold the tree. That is then killed, and so restored.
+var ErrandPatience = 30 * time.Second
+
 // Pledge is for the process that has a shield's latch. If that dies before it has called redeem, the tree is killed and
 // so restored: what it had taken out of a queue is gone.
 func Pledge(latch int) (redeem func()) {

@@ -207,6 +207,9 @@ func (tr *tracer) awaitEnd() {
 		began := time.Now()
 		b.Wait()
 		left -= min(time.Since(began), ptrace.LongestRead)
+		if r, ok := tr.port.(*ptrace.Relay); ok {
+			r.ContinueServer(stragglerLimit - left)
+		}
 	}
 	if r, ok := tr.port.(*ptrace.Relay); ok {
 		r.KillServer(stragglerLimit)

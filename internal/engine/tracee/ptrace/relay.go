@@ -193,9 +193,20 @@ func (r *Relay) await() []byte {
 		if left -= min(time.Since(began), LongestRead); left < ServerPatience*2/3 {
 			abortSeize(r.Tid)
 		}
+		r.ContinueServer(ServerPatience - left)
 	}
 	r.KillServer(ServerPatience)
 	return receive(r.conn, r.message[:])
+}
+
+// ContinueServer lets a ptrace server go on that has been silent for long enough to have been stopped by a signal.
+func (r *Relay) ContinueServer(waited time.Duration) {
+	if waited < helper.ContinueAfter {
+		return
+	}
+	if status, _ := hostproc.ReadStatus(r.Tid); status.State == 'T' { // One that has gone is not stopped.
+		r.server.Continue(r.link)
+	}
 }
 
 func (r *Relay) KillServer(waited time.Duration) {
