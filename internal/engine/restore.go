@@ -43,6 +43,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 	if err := t.receiveConnections(ctx, s.Descriptors.Sockets, src); err != nil {
 		return err
 	}
+	localLimits().makeRoom(s)
 	src = s.repeatClockReadings(src)
 	t.cutting.Lock()
 	defer t.cutting.Unlock()

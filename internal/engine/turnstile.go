@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/broker"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -86,8 +88,36 @@ func (t *Tree) openTurnstile() error {
 	}
 	err = unix.SetNonblock(own, true)
 	t.turnstile, t.files.LeaveOut = os.NewFile(uintptr(own), "turnstile"), []int{number}
-	go t.admitCalls()
+	if showsAbandonedCalls() {
+		go t.admitCalls(broker.Abandoned(t.turnstile))
+	} else {
+		go t.admitCalls(nil)
+		go t.repeatAttaches()
+	}
 	return err
+}
+
+// showsAbandonedCalls reports whether the kernel shows those that an earlier worker has taken and not answered.
+var showsAbandonedCalls = func() bool { return CanNest() == nil }
+
+// repeatAttaches interrupts each thread that waits in one, which then calls again.
+func (t *Tree) repeatAttaches() {
+	threads, _ := t.config.Sandbox.Cgroup().Threads() // A group that cannot be read is ending.
+	for len(threads) > 0 {
+		threads = slices.DeleteFunc(threads, func(tid pidns.HostPID) (done bool) {
+			if nr, _, asleep := hostproc.SleepingCall(tid); !asleep || nr != unix.SYS_PTRACE {
+				return true
+			}
+			p, err := t.stop(t.ctx, tid, alone)
+			if err == nil {
+				err = p.end(false)
+			}
+			return !obstacle.In(err)
+		})
+		if len(threads) > 0 && timers.Sleep(t.ctx, time.Second) != nil {
+			return
+		}
+	}
 }
 
 // returnTurnstile gives init the descriptor again, after a restore has replaced its table.
@@ -104,7 +134,7 @@ func (t *Tree) returnTurnstile(init *tracee.Process) error {
 }
 
 // admitCalls takes the calls that wait, until Close or the sandbox's end. Those that need the token get it one at a time.
-func (t *Tree) admitCalls() {
+func (t *Tree) admitCalls(abandoned []broker.Call) {
 	b, waiting := broker.New(t.config.Sandbox), broker.NewQueue()
 	defer waiting.Close()
 	go func() {
@@ -113,9 +143,6 @@ func (t *Tree) admitCalls() {
 			// A caller that a pause has interrupted meanwhile calls again.
 			for c.Waits() && t.ctx.Err() == nil && !t.admit(b, waiting, c) {
 				time.Sleep(10 * time.Millisecond)
-			}
-			if t.ctx.Err() != nil && c.Nr == unix.SYS_PTRACE && CanNest() != nil { // The next worker could not find it.
-				_ = c.Continue()
 			}
 		}
 	}()
@@ -128,10 +155,8 @@ func (t *Tree) admitCalls() {
 		waiting.Add(c)
 		return nil
 	}
-	if CanNest() == nil {
-		for _, c := range broker.Abandoned(t.turnstile) {
-			_ = take(c) // It may have been interrupted.
-		}
+	for _, c := range abandoned {
+		_ = take(c) // It may have been interrupted.
 	}
 	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
 		awaitReadable(t.turnstile)

@@ -10,4 +10,6 @@ The next pause makes most callers call again. But this one is the child of a `vf
 With the call of `AddAbandoned` taken out, it hung in its first run with the same output as the two failures. The parent was in `vfork`, and its child in `__seccomp_filter` under `PTRACE_TRACEME`.
 With that call it passed 100 runs, and 20 more beside the first test, at a load average of about 200. The two failures' logs have no stacks, so that they had this cause is inferred.
 
-**Left,** by reading: on a host whose kernel's memory cannot be read, a worker that is killed between taking such a call and answering it leaves it waiting. One that closes answers it first.
+**On a host whose kernel's memory cannot be read,** a worker that was killed between taking such a call and answering it still left it waiting.
+The next worker there now interrupts each thread that sleeps in `ptrace`, which then calls again. That replaces the answer which a closing worker gave.
+`TestAnAbandonedAttachGoesOnWhereTheKernelDoesNotShowIt` takes the call itself, and hangs without it.
