@@ -25,6 +25,14 @@ So it takes a debugger, such a launcher and a set-id program that does not give 
 - gdb at its prompt after `catch fork` has fired, which lasts as long as its user waits.
 - A TCP socket that is connected to itself.
 
+## A stopped job under `strace`
+
+**Cause.** After Ctrl-Z, `strace` waits for the job with `PTRACE_LISTEN`. Such a thread takes no request, so every cut failed until the job was continued.
+
+**Fix.** The debugger interrupts it, lends it as any other, and listens again afterwards. If a `SIGCONT` has come meanwhile, it gets a stop that says so. The request is saved in the field that names how a thread was resumed, so the format is as it was.
+
+**Test.** `TestAStoppedJobUnderStraceIsSaved` failed before. A job of two threads that was stopped and continued every few milliseconds went through 450 cuts and 30 moves, and never ran while stopped or stayed stopped.
+
 ## Unread status in packet mode
 
 **Cause.** A cut reads a terminal's queues and refills them. The first read would take the status, and a refill's changes of modes add to it. So a master that was not reading kept its actor unsaved.

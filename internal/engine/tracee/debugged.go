@@ -36,13 +36,16 @@ type Debugging struct {
 	Emulated bool `cbor:",omitempty"`
 	// Reported says that the debugger has waited for that stop.
 	Reported bool `cbor:",omitempty"`
-	// Resume is the request under which the thread was running, or 0 if the stop is the debugger's own.
+	// Resume is the request under which the thread was running or listening, or 0 if the stop is the debugger's own.
 	Resume int `cbor:",omitempty"`
 	// Stranger says that the debugger could not attach to it as they are.
 	Stranger bool `cbor:",omitempty"`
 	// Watchpoints are the debug registers, if any has been set.
 	Watchpoints map[int]uint64 `cbor:",omitempty"`
 }
+
+// listens reports whether job control has stopped the thread, and its debugger waits for that to end.
+func (d *Debugging) listens() bool { return d.Resume == unix.PTRACE_LISTEN }
 
 // A DebugStop is a kind of ptrace stop. The values are part of the stored format.
 type DebugStop int
@@ -144,7 +147,7 @@ const syscallTrace, emulates, steps = 1 << 2, 1 << 3, 1 << 6
 
 // halt brings the thread to some ptrace stop. It returns the signal that it has sent for that, if any.
 func (l *loan) halt() (sent unix.Signal, err error) {
-	const seized, optionShift, trapPending = 0x10000, 3, 3 << 19
+	const seized, optionShift, trapPending, listening = 0x10000, 3, 3 << 19, 1 << 22
 	d := l.Debug
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		var r kernel.Reader
@@ -160,6 +163,12 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		// One that runs with its signals blocked is likely to be starting a thread, and so about to stop for that event.
 		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.Elapsed() < vforkPatience
 		switch {
+		case status.State == 't' && task.Number("jobctl")&listening != 0: // It takes no other request.
+			d.Resume = unix.PTRACE_LISTEN
+			if err := l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0)); err != nil {
+				return 0, err
+			}
+			continue
 		case status.State == 't':
 			return sent, nil
 		case d.Resume == 0 && leave && b.Elapsed() > vforkPatience, b.Elapsed() > stragglerPatience:
@@ -216,6 +225,10 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	}
 	switch code := int32(le.Uint32(info[8:])); {
 	case code == unix.PTRACE_EVENT_STOP<<8|int32(unix.SIGTRAP):
+		if d.Stop = AtTrap; d.listens() { // Its job has just been continued, which the debugger must see.
+			d.Resume = 0
+		}
+	case code>>8 == unix.PTRACE_EVENT_STOP && d.listens():
 		d.Stop = AtTrap
 	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.interrupted().HasSyscallAt(l.Regs.Rip-2):
 		d.Stop, d.Resume = AtFilter, 0
@@ -284,7 +297,9 @@ func (s *stopper) seizeParked(t *Thread) error {
 	if _, err := t.await(); err != nil {
 		return err
 	}
-	t.state = stopped
+	if t.state = stopped; t.Debug.listens() {
+		t.JobStop = t.jobStop
+	}
 	return t.putBack()
 }
 

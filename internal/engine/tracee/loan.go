@@ -235,7 +235,7 @@ func (l *loan) leadToStop(sig unix.Signal) (calls []inject.Call) {
 	}
 	asks := d.Options&unix.PTRACE_O_TRACESECCOMP != 0 && l.filters.Judge(entry) == seccomp.Traced
 	// The stop has interrupted a call whose start the debugger has seen. It starts again unseen.
-	if l.Waiting() && d.Resume != 0 && asks {
+	if l.Waiting() && d.Resume != 0 && !d.listens() && asks {
 		stop, regs = AtFilter, entry
 	} else if l.Waiting() && stop == AtExit {
 		stop, regs = AtEntry, entry
@@ -279,10 +279,23 @@ func (l *loan) resume() error {
 	if d.Resume == 0 || d.Stop == AtExit && !l.Waiting() {
 		return nil
 	}
+	if d.listens() {
+return l.listen()
+}
 	if l.Process != nil {
 		l.noteAlarm()
 	}
 	_, err := l.debugger.Call(unix.SYS_PTRACE, d.Resume, l.id(), 0, 0)
+	return err
+}
+
+// listen has the debugger wait for the end of the thread's job control stop. If that has come during the pause, it gets a stop that says so.
+func (l *loan) listen() error {
+	var info ptrace.Siginfo
+	err := l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_LISTEN, 0, 0))
+	if err == nil && info.Signal() == unix.SIGTRAP {
+		err = l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0))
+	}
 	return err
 }
 
