@@ -160,7 +160,7 @@ A suspicion no longer refuses a start: an empty lock file had cost the failover 
 
 **Held:** better-sqlite3 12.11 with three writing threads and 200 MiB of buffers, through a chain of ten forks of forks, with exact counters in both journal modes. Databases in `/app`, `/etc`, `/run` and `/dev/shm`, held by four preforked processes, through three forks that never touched them, a move, a failover and an import. Those in a sandbox's bind mounts, through a fork and a move.
 
-**Left open then:** a program's own copy of the pair changed, which [is fixed](bugs/fork-changed-a-programs-memory.md), and a tmpfs's other users saw a new device. By reading, a cut between the two stores that make a pair also misses it; that is one or two instructions of an open.
+**Left open then:** a program's own copy of the pair changed, which [is fixed](bugs/fork-changed-a-programs-memory.md), and a tmpfs's other users saw a new device. By reading, a cut between the two stores that make a pair also misses it; that is one or two instructions of an open. That search has since gone. `TestADatabaseIsRenumberedAtEachInstructionOfItsLookup`, run for 700 instructions in each of its three cases, found every such cut renumbered or refused.
 
 ## A sandbox's tmpfs
 

@@ -4,11 +4,20 @@ package engine_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
 // A stock program under strace keeps two users' ids, and has no right to set them again.
@@ -43,4 +52,43 @@ func TestKnownAPauseVisitsEachOfACrowd(t *testing.T) {
 
 func TestKnownANewLimitOnProcessorTimeComesLate(t *testing.T) {
 	enginetest.RunC(t, "testdata/known.c", "late_limit")
+}
+
+// The test holds the thread between the check of its descriptor and the rest of its write, as a busy host may.
+func TestKnownTheRestOfATransferCanGoToAFileThatHasJustGotItsNumber(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("testdata/known.c", "reused_number")
+	out.Expect("ready\n")
+	a.Cut()
+	threads, err := a.Sandbox.Cgroup().Threads()
+	must(t, err)
+	writer := int(threads[slices.IndexFunc(threads, func(tid pidns.HostPID) bool {
+		status, _ := hostproc.ReadStatus(tid)
+		return status.Tgid != tid
+	})])
+	runtime.LockOSThread()
+	must(t, errors.Join(unix.PtraceSeize(writer), unix.PtraceInterrupt(writer)))
+	out.Send("\n")
+	for regs := (unix.PtraceRegs{}); ; must(t, unix.PtraceSyscall(writer, 0)) {
+		_, err := unix.Wait4(writer, nil, unix.WALL, nil)
+		if err != nil || unix.PtraceGetRegs(writer, &regs) != nil || regs.Orig_rax == unix.SYS_EXIT {
+			t.Skip("the write was not carried on")
+		} else if regs.Orig_rax == unix.SYS_FSTAT && regs.Rax == 0 {
+			break
+		}
+	}
+	out.Send("\n")
+	out.Expect("replaced\n")
+	must(t, unix.PtraceDetach(writer))
+	out.Succeed()
+}
+
+func TestKnownProcLocksListsTheHostsOFDLocks(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "locked"))
+	must(t, err)
+	defer file.Close()
+	must(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: 123456789, Len: 1}))
+	if strings.Contains(enginetest.New(t).Run("cat", "/proc/locks", "/proc/locks", "/proc/locks"), "123456789") { // One reading can skip a line.
+		t.Error("an actor sees the range of a lock on the host")
+	}
 }

@@ -57,3 +57,15 @@ The first filter then notifies only for calls from below 112 TiB. A sandbox gets
 
 **Not adopted, as it breaks programs in sandboxes that work today.** Node and AddressSanitizer ran there, but ThreadSanitizer died at its start, and under `setarch -R` the call always failed.
 The program that makes the sandbox also has its library high already, so its `socket` would need a detour. The child of a `clone` must be caught before it runs, and `setns` too. Static programs that are linked low would still wait.
+
+## Replacing the listener
+
+By a third model, in a program of a few lines on Linux 7.3. The worker would close the first listener at the first `CLONE_NEWNET`, and give every process a second filter that also notifies for netlink.
+
+| Step, as an ordinary user | Outcome |
+|---|---|
+| A call that the first filter notifies for, once its listener is closed | `ENOSYS`. So every process of the actor needs the second filter, and not only the sandbox |
+| The second filter | `EACCES` |
+| The same after `no_new_privs` | It works, and the flag cannot be cleared |
+
+So an actor's first sandbox would take `sudo` from all its processes. Not adopted. The rebuild is still the only fix left.

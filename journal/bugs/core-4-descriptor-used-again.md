@@ -34,6 +34,7 @@ Where `fstat` cannot tell (a terminal's master, or a filter that refuses the cal
 
 **Cost.** One `stat` in the pause and one `fstat` in the thread, for each transfer that is carried on.
 
-**What stays.** The few instructions between the check and the call, as for any call that the kernel restarts after `SIGSTOP`.
+**What stays.** The few instructions between the check and the call, as for any call that the kernel restarts after `SIGSTOP`. `TestKnownTheRestOfATransferCanGoToAFileThatHasJustGotItsNumber` holds a thread there, and shows it every time.
+Only the first two options above make the check and the call one step, since no call takes a file by anything but its number.
 
 **Test.** `TestTheRestOfATransferDoesNotGoToAnotherFile`: a pipe after a cut and after a restore, with and without the gate, under such a filter, and TCP. Each has a handler with `SA_RESTART`. Its first story was a known test, and failed.

@@ -23,6 +23,6 @@ Each test failed without its fix.
 
 **Left.**
 
-- Change times in a tmpfs. No call sets one, and a tmpfs has no device whose blocks could be edited. Only setting the host's clock would do.
+- Change times in a tmpfs. No call sets one, and a tmpfs has no device whose blocks could be edited. Only setting the host's clock would do. A script tried `utimensat`, `FICLONE`, `copy_file_range`, a time namespace and an overlay's copy-up: each gave the present time, or was refused.
 - Mount ids. The kernel hands them out for the whole machine: the old kind lowest first, so another mount may hold the one that is wanted, and the new kind from a counter that never goes back.
 - Places from `telldir` in a tmpfs [have since been fixed](places-in-a-tmpfs.md).

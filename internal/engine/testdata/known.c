@@ -24,7 +24,22 @@ static void late_limit(void) {
 	CHECK(wait(&status) > 0 && status == SIGKILL);
 }
 
+static int first[2];
+static char bytes[8192];
+
+static void *write_all(void *unused) { return (void *)write(first[1], bytes, sizeof bytes); }
+
+static void reused_number(void) {
+	int second[2];
+	pthread_t writer;
+	CHECK(!pipe(first) && !pipe2(second, O_NONBLOCK) && fcntl(first[0], F_SETPIPE_SZ, 4096) > 0 && !pthread_create(&writer, NULL, write_all, NULL));
+	CHECK(poll(&(struct pollfd){first[0], POLLIN}, 1, -1) == 1 && dprintf(1, "ready\n") > 0 && getchar() == '\n');
+	CHECK(read(first[0], bytes, 4096) == 4096 && getchar() == '\n' && dup2(second[1], first[1]) > 0 && dprintf(1, "replaced\n") > 0);
+	CHECK(!pthread_join(writer, NULL) && read(second[0], bytes, 1) < 0);
+}
+
 int main(int argc, char **argv) {
+	if (!strcmp(argv[1], "reused_number")) return reused_number(), 0;
 	if (!strcmp(argv[1], "late_limit")) late_limit();
 	if (!strcmp(argv[1], "sockets")) sockets();
 	cut();

@@ -280,8 +280,8 @@ func (l *loan) resume() error {
 		return nil
 	}
 	if d.listens() {
-return l.listen()
-}
+		return l.listen()
+	}
 	if l.Process != nil {
 		l.noteAlarm()
 	}
