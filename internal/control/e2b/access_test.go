@@ -1,9 +1,12 @@
 package e2b
 
 import (
+	"cmp"
 	"context"
+	_ "embed"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,14 +27,26 @@ func (oneToken) Authenticate(context.Context, *connect.Request[v1.AuthenticateRe
 	return connect.NewResponse(&v1.AuthenticateResponse{Tenant: "acme", TokenId: "1"}), nil
 }
 
+// A ServeMux cannot list its patterns.
+//
+//go:embed server.go
+var routesSource string
+
 func TestNoBodyIsReadBeyondItsTenantsShare(t *testing.T) {
 	s := &Server{control: oneToken{}, share: func(w http.ResponseWriter, _ *http.Request, tenant string, _ http.Handler) {
 		http.Error(w, tenant, http.StatusTooManyRequests)
 	}}
 	id := newName(address.SandboxPrefix) + "-" + strings.Repeat("0", 20)
-	for _, path := range []string{"/v2/sandboxes", "/files", "/process.Process/SendInput", "/process.Process/StreamInput"} {
-		body, w := strings.NewReader("{"), httptest.NewRecorder()
-		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, body)
+	routes := regexp.MustCompile(`"(?:([A-Z]+) )?(/[^"]+)"(?::|, (answering)?)`).FindAllStringSubmatch(routesSource[strings.Index(routesSource, "NewServeMux"):], -1)
+	if len(routes) < 36 {
+		t.Fatalf("found only %d routes", len(routes))
+	}
+	for _, route := range routes {
+		if route[3] != "" { // It is refused to all.
+			continue
+		}
+		path, body, w := strings.ReplaceAll(route[2], "{id}", id), strings.NewReader("{"), httptest.NewRecorder()
+		r := httptest.NewRequestWithContext(t.Context(), cmp.Or(route[1], http.MethodPost), path, body)
 		r.Header.Set("X-Api-Key", "key")
 		r.Header.Set("X-Access-Token", tenant{s, "1"}.accessToken(id))
 		r.Header.Set(address.SandboxHeader, id)
