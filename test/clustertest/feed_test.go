@@ -98,7 +98,7 @@ func TestAFeedThatIsDeletedWholeUsesNoCursorAgain(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	next := func(after uint64, kind string) *v1.FeedRecord {
 		for r, err := range c.Feed(c.ctx, "", after, true) {
-			if check(t, err); r.Kind == kind {
+			if check(t, err); r.Kind == kind || kind == "" {
 				return r
 			}
 		}
@@ -115,7 +115,8 @@ func TestAFeedThatIsDeletedWholeUsesNoCursorAgain(t *testing.T) {
 	c.start("c1")
 	c.awaitReady()
 	c.run("b", "")
-	if r := next(0, "create"); r.Cursor <= seen || !r.AfterGap || next(seen, "create").Cursor != r.Cursor {
+	// The first record may be one of a's again, if the leader died before the index let go of its note.
+	if r := next(0, ""); r.Cursor <= seen || !r.AfterGap || next(seen, "").Cursor != r.Cursor {
 		t.Errorf("after %d came %v", seen, r)
 	}
 }
