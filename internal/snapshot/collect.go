@@ -261,7 +261,11 @@ func (w *Writer) warrantLocked() *gc.Warrant { return w.repo.GC.Warrant(w.head.H
 // shed retires history by a swap that commits nothing.
 func (w *Writer) shed(ctx context.Context, hold []uint64) error {
 	return w.renewHead(func(before heads.Tagged) (heads.Tagged, error) {
-		return w.repo.Heads.Swap(ctx, before, nil, func(h *heads.Head, _ bool) error {
+		cur, err := w.tagged(ctx, before)
+		if err != nil {
+			return cur, err
+		}
+		return w.repo.Heads.Swap(ctx, cur, nil, func(h *heads.Head, _ bool) error {
 			// After a commit, hold may be out of date.
 			if !h.Owned() || h.Epoch != w.epoch || h.Generation != before.Generation || !h.Shed(wallclock.Now(), hold) {
 				return heads.ErrDone

@@ -59,13 +59,14 @@ var ErrSpoolLost = errors.New("the cuts that an earlier worker had spooled canno
 // After [ErrSpoolLost] they must hold all that can have changed since the last commit, and the caller clears the spool once it has seen to that.
 func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
 	w.spool, w.repo = spool, w.repo.on(w.repo.Packs.WithSpool(spool))
-	manifest, err := spool.Noted()
+	spool.DropBase()
+	note, err := spool.Noted()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
-	} else if manifest == (format.Ref{}) {
+	} else if note.Ref == (format.Ref{}) {
 		return nil
 	}
-	switch g, err := w.repo.Packs.Open(ctx, manifest); {
+	switch g, err := w.repo.Packs.Open(ctx, note.Ref); {
 	case packstore.Lost(err):
 		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
 	case err != nil:
@@ -78,12 +79,12 @@ func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
 	}
 }
 
-// MayRunAhead reports whether [Writer.Spool] may be called. The writer must have committed all that an earlier
-// one had left, and again since any recovery, and lack nothing. A worker of an earlier release would not look in the spool after a restart.
+// MayRunAhead reports whether [Writer.Spool] may be called. The writer must have resumed an earlier one or committed all that
+// this had left, must have committed since any recovery, and must lack nothing. A worker of an earlier release would not look in the spool after a restart.
 func (w *Writer) MayRunAhead() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && w.wrote(w.head.Latest().Manifest.Key) && w.audited == w.newsOf(w.head.Head) && len(w.lost) == 0
+	return w.spool != nil && w.repo.cluster.Load() >= version.Provisional && (w.resumed || w.wrote(w.head.Latest().Manifest.Key)) && w.audited == w.newsOf(w.head.Head) && len(w.lost) == 0
 }
 
 // OpenSpooled opens a pack of the spool, and returns its size.
@@ -154,7 +155,7 @@ func (w *Writer) Respool(ctx context.Context, written func(key string)) (*Offer,
 }
 
 // OfferEarly returns the newest provisional cut as it will be once u is committed, or nil if u leaves none or followers
-// do not know of early offers. It changes nothing of the writer's. It takes turns with Spool and Commit.
+// do not know of early offers. It changes nothing of the writer's. It takes turns with Spool and Commit, and may run beside [Writer.Swap].
 func (w *Writer) OfferEarly(ctx context.Context, u *Upload, written func(key string)) (*Offer, error) {
 	w.mu.Lock()
 	from := w.tip
@@ -223,15 +224,17 @@ func (w *Writer) spoolDraft(ctx context.Context, cut Cut, written func(string), 
 	}
 	w.mu.Unlock()
 	u, undo, err := w.spoolPacks(ctx, cut, head.NextGeneration(), written, func(p *packer) (*draft, error) { return fill(p, from, ages) })
+	var offer *Offer
 	if err == nil {
-		err = w.spool.Note(u.ref)
+		changed += u.ChangedBytes
+		offer = w.offerOf(u, cut, head.Latest().Manifest, base, changed)
+		_ = w.copyBase(u.next) // Without it, the next worker asks the store.
+		err = w.spool.Note(packstore.Note{Ref: u.ref, Packs: offer.Packs, Ran: offer.Ran, Changed: changed})
 	}
 	if err != nil {
 		undo()
 		return nil, Stats{}, fmt.Errorf("spool a cut: %w", w.noteDamage(err))
 	}
-	changed += u.ChangedBytes
-	offer := w.offerOf(u, cut, head.Latest().Manifest, base, changed)
 	cut.Changes, u.next.largest = nil, from.largest
 	next := &tip{baseline: u.next, cut: cut, changed: changed, ages: map[string]int64{}}
 	for _, whole := range offer.Packs {

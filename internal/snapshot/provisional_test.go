@@ -479,3 +479,82 @@ func TestACutHasFewDeadPagesWhileTheStoreIsShortOfRoom(t *testing.T) {
 		t.Errorf("a follower would upload %d bytes for %d", size, live)
 	}
 }
+
+// restart carries the pair's writer on as its next worker would.
+func (p *pair) restart(r *Repo) error {
+	w, err := r.ResumeWriter(bg, nil, packstore.NewSpool(p.spoolDir), nil)
+	if err == nil {
+		p.Writer = w
+	}
+	return err
+}
+
+func TestTheNextWorkerRunsAheadWithoutTheStore(t *testing.T) {
+	p := newPair(t)
+	for cut := range uint64(4) {
+		p.write("m", 100*cut, 150, cut+3)
+		p.discard("m", 500-cut, 1)
+		p.deliver(p.spoolCut())
+		must(t, p.restart(NewRepo(blobtest.NewMemory()).WithVersion(p.repo.cluster)))
+		if !p.MayRunAhead() {
+			t.Fatal("it may not run ahead")
+		}
+	}
+	must(t, p.restart(p.all))
+	p.takeOver()
+	headHolds(t, p.all, "a", p.now)
+}
+
+func TestAResumedWriterCommitsOnTheHeadAsItIsNow(t *testing.T) {
+	p := newPair(t)
+	for cut := range uint64(6) {
+		p.write("m", 50*cut, 100, 2*cut+3)
+		p.spoolCut()
+		must(t, p.restart(p.all))
+		owner := heads.Owner{Node: "n1", Lease: fmt.Sprint("next", cut)}
+		_, err := p.all.Heads.Reclaim(bg, "a", 1, owner)
+		must(t, errors.Join(err, p.Sweep(bg)))
+		if p.write("m", 50*cut, 10, 2*cut+4); cut%2 == 0 {
+			p.save(t)
+		} else {
+			p.spoolCut()
+			u, err := p.Promote(Promotion{})(bg)
+			must(t, errors.Join(err, p.shed(bg, nil)))
+			_, err = p.Commit(bg, u, CommitOptions{})
+			must(t, err)
+		}
+		if must(t, p.Sweep(bg)); p.Head().Owner != owner {
+			t.Errorf("the head names %v", p.Head().Owner)
+		}
+		headHolds(t, p.all, "a", p.now)
+	}
+}
+
+func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
+	for _, lands := range []bool{false, true} {
+		p := newPair(t)
+		p.write("m", 0, 200, 3)
+		p.spoolCut()
+		u, err := p.Promote(Promotion{})(bg)
+		must(t, err)
+		ctx, cancel := context.WithCancel(bg)
+		if !lands {
+			cancel()
+		}
+		p.Swap(ctx, u, CommitOptions{})
+		cancel()
+		for cut := range uint64(3) {
+			p.write("m", 100+50*cut, 100, cut+5)
+			offer := p.spoolCut()
+			early, err := p.OfferEarly(bg, u, func(string) {})
+			must(t, err)
+			p.deliver(early)
+			p.deliver(offer)
+		}
+		if h, _ := p.all.Heads.Get(bg, "a"); h.Has(u.Kept()) != lands || p.restart(p.all) == nil {
+			t.Fatalf("the head has generation %d, or a writer has resumed on a base that is in doubt", h.Generation)
+		}
+		p.takeOver()
+		headHolds(t, p.all, "a", p.now)
+	}
+}

@@ -35,6 +35,8 @@ type Writer struct {
 	prefix string // of those that it stores
 	// spool is nil unless it may run ahead of the store.
 	spool *packstore.Spool
+	// resumed says that it is from [Repo.ResumeWriter].
+	resumed bool
 	// zero is when the head's Ran would have been 0, had this writer run all along.
 	zero   time.Time
 	serial atomic.Uint64
@@ -43,6 +45,10 @@ type Writer struct {
 	collectNow chan struct{}
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool
+
+	// swapping says that a commit may have replaced the base. It is set under copying, which is held while the spool is given a copy of that.
+	swapping atomic.Bool
+	copying  sync.Mutex
 
 	// Only Upload uses the prints.
 	prints map[string]*prints
@@ -100,16 +106,19 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	if err != nil {
 		return nil, nil, err
 	}
-	base := baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}
+	return r.writerOn(cur, h.Ring, &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}), g, nil
+}
+
+func (r *Repo) writerOn(cur heads.Tagged, ring *keyring.Ring, base *baseline) *Writer {
 	name := format.NewID()[:12]
-	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(h.ID), h.Epoch, name)
+	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(cur.ID), cur.Epoch, name)
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
 	var plain []string
-	if h.Ring != nil {
-		plain = base.plainPacks(h.ID)
+	if ring != nil {
+		plain = base.plainPacks(cur.ID)
 	}
-	return &Writer{repo: r, id: h.ID, plain: plain, epoch: h.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger,
-		retention: retention{agreed: wallclock.Agreed}}, g, nil
+	return &Writer{repo: r, id: cur.ID, plain: plain, epoch: cur.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: base, ledger: ledger,
+		retention: retention{agreed: wallclock.Agreed}}
 }
 
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
@@ -153,6 +162,13 @@ type CommitOptions struct {
 // [heads.ErrFenced] means that the actor has another owner, and any other that ctx ended
 // and the commit may still land.
 func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (heads.Head, error) {
+	return w.Swap(ctx, u, opts)()
+}
+
+// Swap is the part of Commit that waits for the store, and may run beside Spool if u is a promotion's.
+// The function that it returns does the rest, must be called, and takes turns as Commit does.
+func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func() (heads.Head, error) {
+	w.doubtBase()
 	m, mine := u.next.manifest, u.Kept()
 	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil
 	w.mu.Lock()
@@ -192,7 +208,11 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		}
 		return nil
 	}
-	cur, err := w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
+	known := cur
+	err := heads.Insist(ctx, w.Stalled, func() (err error) { cur, err = w.tagged(ctx, known); return err })
+	if err == nil {
+		cur, err = w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
+	}
 	if err == nil && opts.Handover == nil && opts.ExitCode == nil { // Those cannot be taken back, and are vetted beforehand.
 		if w.repo.Packs.HeedAlerts(ctx); w.newsOf(cur.Head) != audited {
 			err = errRecovered
@@ -212,6 +232,26 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 	}
 	if errors.Is(err, heads.ErrFenced) {
 		cur, err = w.fenced(ctx, cur)
+	}
+	return func() (heads.Head, error) { return cur.Head, w.book(u, swapped{mine, with, cur, audited, lost, err}) }
+}
+
+// A swapped is how the swap of a commit has ended.
+type swapped struct {
+	mine heads.Kept
+	with blob.Commit
+	// head is as it was last seen, and lost has the packs that an audit for the news in audited has missed.
+	head    heads.Tagged
+	audited lossNews
+	lost    map[string]bool
+	err     error
+}
+
+// book brings the writer up to date with the swap of u.
+func (w *Writer) book(u *Upload, s swapped) error {
+	mine, with, cur, audited, lost, err := s.mine, s.with, s.head, s.audited, s.lost, s.err
+	if err == nil || errors.Is(err, heads.ErrNotCommitted) {
+		w.swapping.Store(false)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -239,9 +279,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 		}
 	}
 	if err != nil {
-		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)
+		return fmt.Errorf("commit generation %d: %w", mine.Generation, err)
 	}
-	return cur.Head, nil
+	return nil
 }
 
 // fenced returns [heads.ErrFenced] for a head that the writer cannot commit to. One that has lost the writer's commits

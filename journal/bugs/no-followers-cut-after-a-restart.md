@@ -1,13 +1,27 @@
-# A follower gets no cut after its owner's restart (open)
+# A follower got no cut after its owner's restart, nor while a commit waited
 
-**Found by** a model that read [the design](../hot-actors.md). `test/known/volumes/follower-gets-no-cut-after-a-restart.sh` shows it: with the store hung, a death 20 s after a restart lost 21 s, and without the restart it went on from a recent cut.
+**Found by** a model that read [the design](../hot-actors.md).
 
-**Cause.** A new writer may run ahead only after its first commit, and it cannot even begin without the store: the head and the base's index are there alone.
+**Showed as** lost work in an outage of the store. A death 20 s after a restart lost 21 s. With the outage beginning between a promotion's upload and its swap, a death 22 s later lost 26 s. Both now lose under 3 s.
 
-**Not fixed.** These were only reasoned about.
+## After a restart
 
-| Idea | Obstacle |
-|---|---|
-| Run ahead from the spool that the last worker left | That tip lacks its cut's state and its packs' ages, which a promotion and the spool's cleaning need. It would help only while the store answers. |
-| Keep the head and the index beside the spool | They would have to be written at each commit, and a swap that was under way at the restart leaves the base unknown. |
-| Take cuts while a commit waits for the store | The follower's cut is valid on one base, and until the swap resolves there are two. Each cut would need both offers. |
+**Cause.** A new writer could run ahead only after its first commit, and could not even begin without the store: the head and the base's index were there alone.
+
+**Fix.** The first provisional cut on each base writes those beside the spool, and each cut's note has its packs. The next worker makes the same writer of them, as soon as it is told of a follower or can open the instance.
+A commit removes the copy before its swap, so a copy that exists is of the head's newest generation, and the resumed writer knows no less than the old one would have. Its first swap reads the head anew.
+The hashes of the host files that are stored are kept too, or the first cut would ask the store for them. That cut is promoted at once and outside the budget, as the first commit was before.
+
+A second writer only for the outage was weighed. Its handing over would have had to tell memory, logs and commands whenever the spool proved lost.
+
+## While a commit waits
+
+**Cause.** The swap ran on the goroutine that takes the cuts. And a follower's cut is valid on one base, while until the swap resolves there are two.
+
+**Fix.** `Writer.Swap` waits beside that goroutine, which after half a second goes on with provisional cuts and nothing else. Each is offered on both bases, the new one first.
+
+**Tests.** `TestAFollowerGetsCutsFromAWorkerThatHasRestartedWithoutTheStore` fails without the first fix, and `TestOnlyProvisionalCutsAreTakenWhileAPromotionsSwapWaits` without the second. Also `TestTheNextWorkerRunsAheadWithoutTheStore`, `TestAResumedWriterCommitsOnTheHeadAsItIsNow` and `TestCutsGoOnWhileASwapIsInDoubt`.
+
+**Cost.** A hot actor's index is encoded once more for each promotion, outside the pause. After a restart its memory passes through the spool. Other actors pay nothing.
+
+**Left open.** A restart while a swap is in doubt, or before the next cut, finds no copy: `TestKnownARestartInACommitLeavesTheFollowerWithoutCuts`. To resume on the old base alone would void the follower's cut on the new one, and lose more if the swap had landed.

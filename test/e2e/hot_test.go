@@ -30,9 +30,9 @@ type hotAgent struct {
 // starved is a bandwidth at which no routine commit of a hotAgent comes within a test.
 const starved = "20000"
 
-func startHot(t *testing.T, workers, bandwidth string) hotAgent {
+func startHot(t *testing.T, workers, bandwidth string, flags ...string) hotAgent {
 	t.Helper()
-	c := localtest.Start(t, "--workers", workers, "--bandwidth", bandwidth)
+	c := localtest.Start(t, append(flags, "--workers", workers, "--bandwidth", bandwidth)...)
 	l, err := workloads.Find("c")
 	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
@@ -257,6 +257,18 @@ func TestAFollowersCutOutlastsAnOutageOfTheStore(t *testing.T) {
 	a.expectAdoption(func(owner string) {
 		a.wipe(owner)
 		a.c.Run("fault", "resume", "store-1")
+	})
+}
+
+func TestAFollowerGetsCutsFromAWorkerThatHasRestartedWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved, "--lease=5s")
+	a.ahead()
+	faultStores(a.c, "hang")
+	a.c.Run("fault", "restart", "worker-1")
+	a.expectAdoption(func(owner string) {
+		a.wipe(owner)
+		faultStores(a.c, "resume")
 	})
 }
 

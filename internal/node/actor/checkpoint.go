@@ -100,6 +100,8 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	}
 	if req.provisional && writer.MayRunAhead() {
 		return in.spoolCut(ctx, c, changes, req.promoted)
+	} else if in.lead.swapping != nil {
+		return saved{err: errCommitWaits}
 	}
 	if err := in.finishPromotion(ctx); err != nil {
 		return saved{err: err}
@@ -157,6 +159,11 @@ func (in *saver) commitOptions(r receipt) snapshot.CommitOptions {
 func (in *saver) commit(handover *lastCut, upload *snapshot.Upload, r receipt, opts snapshot.CommitOptions) saved {
 	opts.Hold = in.held()
 	head, err := handover.commit(in.ctx, in.writer.Load(), upload, opts)
+	return in.bookCommit(upload, r, head, err)
+}
+
+// bookCommit takes what [snapshot.Writer.Commit] has returned.
+func (in *saver) bookCommit(upload *snapshot.Upload, r receipt, head heads.Head, err error) saved {
 	if err != nil {
 		if !errors.Is(err, heads.ErrNotCommitted) {
 			in.cancel(err)
@@ -165,6 +172,7 @@ func (in *saver) commit(handover *lastCut, upload *snapshot.Upload, r receipt, o
 	}
 	in.lead.delivery.Load().stop() // Its cut builds on the generation before.
 	in.lead.failure = ""
+	in.lead.inherited.Store(false)
 	in.watermark.commit(r.moment)
 	_, ahead := in.writer.Load().Backlog()
 	in.updateStatus(func(s *Status) {

@@ -73,6 +73,20 @@ func (in *saver) offerEarly(u *snapshot.Upload) {
 	}
 }
 
+// withEarlyOffer returns the offers of the cut that has just been spooled: while a swap is under way, one for each outcome of that.
+// The early one goes first, since a later cut on the old base would void the follower's cut on the new one.
+func (in *saver) withEarlyOffer(d *delivery, offer *snapshot.Offer) []*snapshot.Offer {
+	if u := in.lead.swapping; u != nil {
+		early, err := in.writer.Load().OfferEarly(d.ctx, u, d.add)
+		if early != nil {
+			return []*snapshot.Offer{early, offer}
+		} else if err != nil {
+			d.cancel(err)
+		}
+	}
+	return []*snapshot.Offer{offer}
+}
+
 // stop gives up a delivery, which may be nil.
 func (d *delivery) stop() {
 	if d != nil {
@@ -113,14 +127,17 @@ func (in *saver) put(ctx context.Context, patience time.Duration, to Follower, k
 }
 
 // offer ends the delivery of the cut of that instant, once all its new packs have been added. It does not wait.
-func (d *delivery) offer(o *snapshot.Offer, at time.Time) {
+func (d *delivery) offer(at time.Time, offers ...*snapshot.Offer) {
 	done := d.in.client().Delivering()
 	go func() {
 		defer done()
-		err := d.complete(o)
+		var err error
+		for i := 0; i < len(offers) && err == nil; i++ {
+			err = d.complete(offers[i])
+		}
 		if err == nil {
 			d.in.updateStatus(func(s *Status) {
-				if s.Generation >= o.Generation {
+				if s.Generation >= offers[0].Generation {
 					return
 				}
 				if s.CutHolder = (*d.to).Address(); d.to == d.in.lead.follower.Load() && at.After(s.FollowerAt) {

@@ -208,6 +208,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			context.AfterFunc(in.ctx, h.config.Keys.Hold(in.record.Ring))
 			go in.watchParts()
 			go in.watchProgram()
+			in.running.Go(in.resumeOnceFollowed)
 			h.disk.add(in.parts)
 			mu.Lock()
 			defer mu.Unlock()

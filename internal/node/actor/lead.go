@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,13 @@ type lead struct {
 	needed  atomic.Int64
 	// deserted says that it has lost its follower, and got no other.
 	deserted chan struct{}
+	// followed says that it has been given one.
+	followed chan struct{}
+	// resuming decides whether it carries on an earlier worker's lead, and inherited says that it does and has not committed since.
+	resuming  sync.Once
+	inherited atomic.Bool
+	// storedFiles is what storedFilesFile has.
+	storedFiles []string
 	// emptied is when it last tried to give that room back.
 	emptied time.Time
 
@@ -56,6 +64,8 @@ type lead struct {
 	// delivery is that cut's, and promotion the one under way. Either may be nil.
 	delivery  atomic.Pointer[delivery]
 	promotion *promotion
+	// swapping is the upload of a promotion whose swap is under way, or nil.
+	swapping *snapshot.Upload
 }
 
 // SetFollowers says, by their IDs, who follows the actors that run here.
@@ -72,6 +82,8 @@ func (h *Host) SetFollowers(followers map[string]Follower) {
 			in.updateStatus(func(s *Status) { s.FollowerAt = time.Time{} })
 			if in.lead.delivery.Load().stop(); old != nil && follower == nil {
 				chans.Signal(in.lead.deserted)
+			} else if follower != nil {
+				chans.Signal(in.lead.followed)
 			}
 		}
 		if in.joined.Load() {
@@ -80,10 +92,10 @@ func (h *Host) SetFollowers(followers map[string]Follower) {
 	}
 }
 
-// mayRunAhead needs a volume that can make up for the loss of the spool.
+// mayRunAhead needs a volume that can make up for the loss of the spool. A new worker does not wait to be told of the follower.
 func (in *saver) mayRunAhead() bool {
 	writer, fits := in.writer.Load(), hasRested(in.lead.refused.Load()) && in.host.disk.spare.Load() >= in.lead.needed.Load()
-	return in.lead.follower.Load() != nil && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
+	return (in.lead.follower.Load() != nil || in.lead.inherited.Load()) && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
 }
 
 func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }
@@ -139,6 +151,7 @@ func (in *saver) spoolCut(ctx context.Context, c *cut, changes []page.Change, pr
 	var stats snapshot.Stats
 	err := in.saveHostFiles(ctx, c.HostFiles)
 	if err == nil {
+		in.noteStoredFiles(c.HostFiles)
 		offer, stats, err = in.writer.Load().Spool(ctx, in.content(c, changes, request{}), d.add)
 	}
 	if errors.Is(err, packstore.ErrSpool) {
@@ -156,10 +169,12 @@ func (in *saver) spoolCut(ctx context.Context, c *cut, changes []page.Change, pr
 	in.stage.Committed()
 	in.historyLost, in.lead.newest = false, c.receipt()
 	in.updateStatus(func(s *Status) {
-		s.LastError = in.lead.failure
+		if in.lead.swapping == nil { // Otherwise it says why that waits.
+			s.LastError = in.lead.failure
+		}
 		s.noteCut(c, stats.ChangedBytes)
 	})
-	d.offer(offer, c.At)
+	d.offer(c.At, in.withEarlyOffer(d, offer)...)
 	return saved{provisional: true, promoted: promoted, stats: stats, pause: c.Pause}
 }
 

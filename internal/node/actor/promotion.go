@@ -28,10 +28,16 @@ type promotion struct {
 // errSpoolFailed says that a checkpoint has failed on its way through the spool. Another would go straight to the store.
 var errSpoolFailed = errors.New("the spool has failed")
 
+// errCommitWaits fails a cut that can no longer be spooled, while the swap of an earlier one is under way.
+var errCommitWaits = errors.New("the last commit still waits for the store")
+
+// swapPatience is how long a promotion's swap keeps further cuts waiting. One that has begun would delay its acknowledgment.
+const swapPatience = 500 * time.Millisecond
+
 // promote begins to store the newest provisional cut, as the scheduler has granted. It runs on the instance's goroutine.
 func (in *saver) promote() {
 	writer := in.writer.Load()
-	if _, ahead := writer.Backlog(); !ahead || !writer.MayRunAhead() || in.ctx.Err() != nil {
+	if _, ahead := writer.Backlog(); !ahead || !writer.MayRunAhead() || in.lead.newest.at.IsZero() || in.ctx.Err() != nil {
 		in.client().Promoted(in.outcome(saved{}))
 		return
 	}
@@ -139,6 +145,11 @@ func (l *lead) uploaded() <-chan struct{} {
 // finishPromotion commits the promotion under way, if there is one. It fails only if ctx ends first.
 // Precondition: it runs on the instance's goroutine, or in a departure.
 func (in *saver) finishPromotion(ctx context.Context) error {
+	return in.finishPromotionWhile(ctx, func(<-chan struct{}) {})
+}
+
+// finishPromotionWhile is finishPromotion, and calls meanwhile with a channel that is closed once the store has answered the swap.
+func (in *saver) finishPromotionWhile(ctx context.Context, meanwhile func(answered <-chan struct{})) error {
 	p := in.lead.promotion
 	if p == nil {
 		return nil
@@ -152,9 +163,7 @@ func (in *saver) finishPromotion(ctx context.Context) error {
 		in.cancel(p.err)
 	} else if p.err == nil {
 		in.offerEarly(p.upload)
-		opts := in.commitOptions(p.receipt)
-		opts.Name = p.name
-		result = in.commit(nil, p.upload, p.receipt, opts)
+		result = in.swapPromotion(p, meanwhile)
 	}
 	if result.err == nil {
 		in.event("commit", "generation %d: paused %v, stored %d bytes of its provisional cuts in %v", result.generation, round(p.pause), result.stats.StoredBytes, round(time.Since(p.began)))
@@ -170,11 +179,48 @@ func (in *saver) finishPromotion(ctx context.Context) error {
 	return nil
 }
 
+// swapPromotion commits a promotion that has been uploaded.
+func (in *saver) swapPromotion(p *promotion, meanwhile func(answered <-chan struct{})) saved {
+	opts := in.commitOptions(p.receipt)
+	opts.Name, opts.Hold = p.name, in.held()
+	var book func() (heads.Head, error)
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		book = in.writer.Load().Swap(in.ctx, p.upload, opts)
+	}()
+	in.lead.swapping = p.upload
+	meanwhile(answered)
+	<-answered
+	in.lead.swapping = nil
+	head, err := book()
+	return in.bookCommit(p.upload, p.receipt, head, err)
+}
+
+// cutUntil takes the provisional cuts that the scheduler grants, from swapPatience on. Any other waits for the commit.
+func (in *saver) cutUntil(answered <-chan struct{}) {
+	var granted <-chan func()
+	for late := time.After(swapPatience); ; {
+		select {
+		case <-answered:
+			return
+		case <-late:
+			granted = in.granted()
+		case work := <-granted:
+			if !in.provisional.Load() {
+				in.queueCut()
+				return
+			}
+			work()
+		}
+	}
+}
+
 // commitPromotion is finishPromotion for an instance that runs on. It spools the newest cut again at once, on its new base.
 func (in *saver) commitPromotion() {
 	writer := in.writer.Load()
 	before := writer.Head().Generation
-	if in.finishPromotion(in.ctx) != nil || writer.Head().Generation == before || !in.mayRunAhead() {
+	if in.finishPromotionWhile(in.ctx, in.cutUntil) != nil || writer.Head().Generation == before || !in.mayRunAhead() {
 		return
 	}
 	if _, ahead := writer.Backlog(); !ahead {
@@ -182,7 +228,7 @@ func (in *saver) commitPromotion() {
 	}
 	d := in.newDelivery()
 	if offer, err := writer.Respool(in.ctx, d.add); err == nil {
-		d.offer(offer, in.lead.newest.at)
+		d.offer(in.lead.newest.at, offer)
 	} else { // The next cut meets the same, and reports it.
 		d.stop()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -22,6 +23,9 @@ const (
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
 // It returns [heads.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
 func (in *saver) Open(ctx context.Context, head heads.Head) error {
+	if in.resumeAhead(&head) {
+		return nil
+	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	repo := in.host.repo.WithCache(in.cache())
@@ -42,6 +46,12 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	if err := in.openSpool(ctx, writer); err != nil {
 		return err
 	}
+	in.saveWith(writer)
+	return nil
+}
+
+// saveWith starts the instance's goroutine.
+func (in *saver) saveWith(writer *snapshot.Writer) {
 	writer.Stalled = func(err error) {
 		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
 	}
@@ -50,7 +60,6 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	in.writer.Store(writer)
 	in.running.Go(in.run)
 	in.running.Go(in.keepLimits)
-	return nil
 }
 
 // run is the instance's goroutine. It returns when the instance should end.

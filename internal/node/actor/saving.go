@@ -58,10 +58,10 @@ type saver struct {
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
-	in.lead.crowded, in.lead.deserted = make(chan struct{}, 1), make(chan struct{}, 1)
+	in.lead.crowded, in.lead.deserted, in.lead.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	in.hurried, in.hurry = context.WithCancel(context.Background())
 	in.client = sync.OnceValue(func() *sched.Client {
-		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
+		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved(), Ahead: in.lead.inherited.Load() && in.mayRunAhead()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		in.joined.Store(true)
 		return client
@@ -106,10 +106,14 @@ func (in *saver) grant(job sched.Job) {
 	default:
 		in.limit.Store(job.Limit)
 		in.provisional.Store(job.Provisional)
-		select {
-		case in.work <- in.saveGranted:
-		default: // One that a move has overtaken is still there, and will do.
-		}
+		in.queueCut()
+	}
+}
+
+func (in *saver) queueCut() {
+	select {
+	case in.work <- in.saveGranted:
+	default: // One that a move has overtaken is still there, and will do.
 	}
 }
 

@@ -12,6 +12,8 @@ type Terms struct {
 	Phase float64
 	// Unsaved is for how long it has been running since its last commit when it joins.
 	Unsaved time.Duration
+	// Ahead says that an earlier worker has left it ahead of the store, and that it may stay so.
+	Ahead bool
 }
 
 // A Kind is a sort of job.

@@ -44,6 +44,7 @@ func NewPlan(now time.Time, c Config) *Plan {
 // Join adds an actor that has begun to run.
 func (p *Plan) Join(now time.Time, terms Terms) *Actor {
 	a := &Actor{Terms: terms, first: true, began: now, saved: now.Add(-terms.Unsaved), faults: [2]time.Duration{0, terms.Interval}}
+	a.followed, a.ahead = terms.Ahead, terms.Ahead
 	p.actors = append(p.actors, a)
 	return a
 }

@@ -19,7 +19,7 @@ type lead struct {
 	// delivering counts those that the follower is being sent, and promoting says that the store is being sent one.
 	delivering int
 	promoting  bool
-	// free says that this promotion is for a move, and so outside the budget.
+	// free says that this promotion is for a move, or the first, and so outside the budget.
 	free bool
 	// slow says that the store took longer than followerAim over its last large generation.
 	slow bool
@@ -43,7 +43,7 @@ func (p *Plan) Promoted(now time.Time, a *Actor, o Outcome) {
 		p.budget.charge(&a.account, o.cost())
 	}
 	if o.Committed {
-		a.slow = now.Sub(a.promoted) > followerAim
+		a.slow, a.first = now.Sub(a.promoted) > followerAim, false
 	}
 	a.promoting, a.free, a.promised = false, false, 0
 	a.lag(o)
@@ -96,7 +96,13 @@ func (a *Actor) deposit(lendable float64) float64 {
 // promote reports whether a promotion begins now. One does only while its cut is fresh, or waits for a follower that is slow.
 func (a *Actor) promote(now time.Time, b *budget) bool {
 	timely := a.fresh || a.delivering > 0
-	if a.fresh = false; !a.ahead || !a.followed || !timely || a.promoting || a.phase != waiting || a.credit < a.deposit(b.lendable(&a.account)) {
+	if a.fresh = false; !a.ahead || !a.followed || !timely || a.promoting || a.phase != waiting {
+		return false
+	}
+	if a.first && a.Ahead { // A worker's first commit of an actor is outside the budget.
+		a.promoting, a.promoted, a.free = true, now, true
+		return true
+	} else if a.credit < a.deposit(b.lendable(&a.account)) {
 		return false
 	}
 	a.promoting, a.promoted, a.promised = true, now, a.unstored
