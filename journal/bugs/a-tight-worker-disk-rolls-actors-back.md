@@ -19,7 +19,7 @@ Refusing those in placement was only reasoned about: a worker reports no spare r
 
 **Cost.** On such a disk, rewrites wait, checkpoints of that actor fail, and an image's files are read through the worker each time. An actor waits while no worker has room for its files.
 
-**What is left.** A block server of an earlier release keeps the old rule until its actor moves. A volume still fails if something else keeps the disk full for 20 s.
+**What is left.** A block server of an earlier release keeps the old rule until its actor moves. A disk that something else keeps full has [its own entry](a-full-worker-disk-rolls-actors-back.md).
 
 **Tests.** `TestACutWhoseSecondCopiesHaveNoRoomIsGivenUp`, `TestAnImageIsReadWithoutRoomForItsBlocks`, `TestAVolumeOutlastsAMomentOfAFullHostDisk` and `TestAResumeWaitsForRoomOnTheWorkersDisk`.
 

@@ -44,10 +44,10 @@ func (f *blockFile) read(p []byte, off uint64) error {
 	return f.lost
 }
 
-// free gives the space of r back to the host, if its file system can do that.
+// free gives the space of r back to the host, if its file system can do that, and has the room for it.
 func (f *blockFile) free(r page.Range) error {
 	err := unix.Fallocate(int(f.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.Start), int64(r.Len()))
-	if errors.Is(err, errors.ErrUnsupported) {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.ENOSPC) {
 		return nil
 	}
 	return os.NewSyscallError("free blocks", err)

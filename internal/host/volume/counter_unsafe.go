@@ -24,6 +24,8 @@ type sharedWords struct {
 	pressure atomic.Uint32
 	// voided says that the server has given up the cut of the last mark. It is set before any of the cut's blocks change.
 	voided atomic.Bool
+	// overflow says that the worker reads [layout.Held].
+	overflow atomic.Bool
 }
 
 // mapCounter maps the counter in f, until the result is garbage.
@@ -66,4 +68,11 @@ func (c *counter) setVoided(is bool) { c.voided.Store(is); runtime.KeepAlive(c) 
 func (c *counter) isVoided() bool {
 	defer runtime.KeepAlive(c)
 	return c != nil && c.voided.Load()
+}
+
+func (c *counter) setReadsOverflow(does bool) { c.overflow.Store(does); runtime.KeepAlive(c) }
+
+func (c *counter) readsOverflow() bool {
+	defer runtime.KeepAlive(c)
+	return c.overflow.Load()
 }

@@ -207,7 +207,7 @@ func (d cutData) ReadAt(p []byte, off int64) (int, error) {
 		return 0, errNoCut
 	}
 	v := d.cut.volume
-	err := d.layout.readCut(v.blocks, uint64(v.state.Size), p, uint64(off))
+	err := d.layout.readCut(cutStorage{v.blocks, sharedBlocks{v.shared}, d.layout.Held}, uint64(v.state.Size), p, uint64(off))
 	if err != nil && !errors.Is(err, errOutsideCut) {
 		err = v.fail(err)
 	}

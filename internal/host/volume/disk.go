@@ -53,6 +53,8 @@ type layout struct {
 	Second page.Ranges
 	// Zeroed is the part of Discarded that must be saved as zeros.
 	Zeroed page.Ranges
+	// Held is the slots whose content is in the [overflow].
+	Held page.Ranges
 	// History, if not nil, is to be saved with the cut.
 	History []byte
 }
@@ -122,12 +124,17 @@ func (d *disk) readLocal(p []byte, off uint64) (page.Ranges, error) {
 	return missing, nil
 }
 
-func (d *disk) write(p []byte, off uint64) error {
+// A writeFunc is a write to a disk's storage.
+type writeFunc = func(p []byte, off uint64) error
+
+func (d *disk) write(p []byte, off uint64) error { return d.writeBy(d.store.write, p, off) }
+
+func (d *disk) writeBy(write writeFunc, p []byte, off uint64) error {
 	all := span(p, off)
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	leaving := d.inCut(all)
-	if err := errors.Join(d.put(p, off, page.Ranges{all}.Subtract(leaving), false), d.put(p, off, leaving, true)); err != nil {
+	if err := errors.Join(d.put(write, p, off, page.Ranges{all}.Subtract(leaving), false), d.put(write, p, off, leaving, true)); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -141,11 +148,13 @@ func (d *disk) write(p []byte, off uint64) error {
 }
 
 // fill stores content from the base, except for blocks that have changed meanwhile.
-func (d *disk) fill(p []byte, off uint64) error {
+func (d *disk) fill(p []byte, off uint64) error { return d.fillBy(d.store.write, p, off) }
+
+func (d *disk) fillBy(write writeFunc, p []byte, off uint64) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	missing := d.remote.within(span(p, off))
-	if err := d.put(p, off, missing, false); err != nil {
+	if err := d.put(write, p, off, missing, false); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -158,10 +167,10 @@ func (d *disk) fill(p []byte, off uint64) error {
 }
 
 // put writes some ranges of p, which starts at off, to their current slots or the others. Precondition: changing is held.
-func (d *disk) put(p []byte, off uint64, ranges page.Ranges, others bool) error {
+func (d *disk) put(write writeFunc, p []byte, off uint64, ranges page.Ranges, others bool) error {
 	for _, all := range ranges {
 		for r, second := range d.second.split(all) {
-			if err := d.store.write(part(p, off, r), d.slot(r, second != others).Start); err != nil {
+			if err := write(part(p, off, r), d.slot(r, second != others).Start); err != nil {
 				return err
 			}
 		}

@@ -13,5 +13,6 @@
 //
 //	control.mu
 //	  disk.mu
-//	    blockFile.mu
+//	    overflow.mu
+//	      blockFile.mu
 package volume

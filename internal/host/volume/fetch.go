@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/room"
@@ -39,7 +41,10 @@ type fetcher struct {
 	image, shown page.Ranges
 	shared       *counter
 	fail         func(error) // for errors of the disk; does not return
-	done         atomic.Bool // nothing is missing any more
+	// orHold is [control.orHold], and hasRoom says that the host's disk is not full. They are called only after an ENOSPC.
+	orHold  func(err error, repeat func(hold writeFunc) error) error
+	hasRoom func() bool
+	done    atomic.Bool // nothing is missing any more
 	// hurried is set once the reader loses more by its misses than a load at full speed would cost it.
 	hurried atomic.Bool
 	began   atomic.Bool // the load
@@ -75,7 +80,7 @@ func (f *fetcher) readPast(p []byte, off uint64) error {
 	f.stalls.count(time.Now(), 1)
 	defer func() { f.stalls.count(time.Now(), -1) }()
 	fetched := make([]byte, len(p))
-	f.get(order{}, func() page.Ranges { return f.disk.missing(span(p, off)) }, func(blocks []byte, at uint64) { copy(fetched[at-off:], blocks) })
+	f.get(order{}, func() page.Ranges { return f.disk.missing(span(p, off)) }, func(blocks []byte, at uint64) error { copy(fetched[at-off:], blocks); return nil })
 	// The answer is good only for blocks that are still missing: once the load has ended, the base is the image alone.
 	missing, err := f.disk.readLocal(p, off)
 	for _, r := range missing {
@@ -128,10 +133,12 @@ func (f *fetcher) needFew(r page.Range, read func()) {
 		close(served)
 	})
 	go func() {
-		f.get(order{Together: true}, missing, func(p []byte, off uint64) {
-			if f.put(p, off); len(missing()) == 0 {
+		f.get(order{Together: true}, missing, func(p []byte, off uint64) error {
+			err := f.put(p, off)
+			if len(missing()) == 0 {
 				serve()
 			}
+			return err
 		})
 		serve()
 		f.storing.RUnlock()
@@ -172,14 +179,18 @@ func (f *fetcher) fetchAhead(early page.Ranges) {
 }
 
 // get makes orders of that kind until missing returns no blocks, and passes them to put.
-func (f *fetcher) get(kind order, missing func() page.Ranges, put func([]byte, uint64)) {
+func (f *fetcher) get(kind order, missing func() page.Ranges, put writeFunc) {
 	defer f.base.watch()()
 	insist("fetch blocks", func() error {
 		want := missing()
 		if len(want) == 0 {
 			return nil
 		}
-		return f.base.order(order{want, kind.Together, kind.Unasked || !f.stalls.waits()}, func(p []byte, off uint64) error { put(p, off); return nil })
+		err := f.base.order(order{want, kind.Together, kind.Unasked || !f.stalls.waits()}, put)
+		for errors.Is(err, unix.ENOSPC) && !f.hasRoom() {
+			time.Sleep(longestRest)
+		}
+		return err
 	})
 }
 
@@ -234,35 +245,50 @@ func (f *fetcher) loadAll(first []uint32) {
 	f.done.Store(true)
 }
 
-func (f *fetcher) put(p []byte, off uint64) {
+// put is for blocks that a reader waits for, or soon will.
+func (f *fetcher) put(p []byte, off uint64) error {
 	f.urgent.RLock()
 	defer f.urgent.RUnlock()
-	f.fill(p, off)
+	err := onceThereIsRoom(func() error {
+		err := f.disk.fill(p, off)
+		if errors.Is(err, unix.ENOSPC) {
+			return f.orHold(err, func(hold writeFunc) error { return f.disk.fillBy(hold, p, off) })
+		}
+		return err
+	})
+	if err != nil {
+		f.fail(err)
+	}
+	return err
 }
 
 // putLast lets every put that waits go first.
-func (f *fetcher) putLast(p []byte, off uint64) {
-	f.urgent.Lock()
-	defer f.urgent.Unlock()
-	f.fill(p, off)
-}
+func (f *fetcher) putLast(p []byte, off uint64) error { return f.putLoaded(&f.urgent, p, off) }
 
-func (f *fetcher) fill(p []byte, off uint64) {
-	if err := onceThereIsRoom(func() error { return f.disk.fill(p, off) }); err != nil {
+// putLoaded stores blocks that nobody waits for. It returns ENOSPC if the host's disk has no room, and the load then waits for some.
+func (f *fetcher) putLoaded(turn sync.Locker, p []byte, off uint64) error {
+	turn.Lock()
+	defer turn.Unlock()
+	err := f.disk.fill(p, off)
+	if err != nil && !errors.Is(err, unix.ENOSPC) {
 		f.fail(err)
 	}
+	return err
 }
 
 // putGently holds the disk only briefly, and lets reads that wait for blocks go first.
-func (f *fetcher) putGently(p []byte, off uint64) {
+func (f *fetcher) putGently(p []byte, off uint64) error {
 	const pause, mostPauses = 500 * time.Microsecond, 8
 	for piece := range slices.Chunk(p, smallRead) {
 		for i := 0; i < mostPauses && f.stalls.waits() && !f.hurried.Load(); i++ {
 			time.Sleep(pause)
 		}
-		f.put(piece, off)
+		if err := f.putLoaded(f.urgent.RLocker(), piece, off); err != nil {
+			return err
+		}
 		off += uint64(len(piece))
 	}
+	return nil
 }
 
 // insist calls try until it succeeds, and logs ever fewer of its failures.

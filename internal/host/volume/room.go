@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/room"
 )
@@ -63,7 +64,7 @@ const (
 	// Under pressure, a write waits firstPatience for a cut that has its blocks, and twice as long after each cut
 	// that was given up since the last commit, up to lastPatience. So the actor is still saved now and then.
 	firstPatience, lastPatience = 2 * time.Second, time.Minute
-	// fullPatience is how long a volume waits for any room on the host's disk before it fails.
+	// fullPatience is how long a volume whose overflow is full waits for any room on the host's disk before it fails.
 	fullPatience = 20 * time.Second
 	roomPoll     = 10 * time.Millisecond
 )
@@ -83,10 +84,23 @@ func (c *control) write(p []byte, off uint64) error {
 	c.makeRoom(span(p, off))
 	c.growing.Lock()
 	defer c.growing.Unlock()
-	if err := c.checkOverdraft(span(p, off)); err != nil {
+	err := c.checkOverdraft(span(p, off))
+	if err == nil {
+		err = c.disk.write(p, off)
+	}
+	return c.orHold(err, func(hold writeFunc) error { return c.disk.writeBy(hold, p, off) })
+}
+
+// orHold repeats a write for which the disk has no room, into the overflow. It returns err if that has none either.
+func (c *control) orHold(err error, repeat func(hold writeFunc) error) error {
+	if !errors.Is(err, unix.ENOSPC) || !c.changes.readsOverflow() {
 		return err
 	}
-	return c.disk.write(p, off)
+	defer chans.Signal(c.overflowed)
+	if repeat(c.overflow.hold) != nil {
+		return err
+	}
+	return nil
 }
 
 // checkOverdraft fails if the volume must not grow by r. Precondition: growing is held.
@@ -95,7 +109,7 @@ func (c *control) checkOverdraft(r page.Range) error {
 		c.leastHeld = 0
 		return nil
 	}
-	n := int64(c.disk.unstored(r))
+	n := int64(c.disk.unstored(r) + c.overflow.holds(r) + c.overflow.holds(c.disk.slot(r, true)))
 	if n == 0 {
 		return nil
 	}

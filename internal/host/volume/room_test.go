@@ -111,3 +111,44 @@ func smallHostDisk(t *testing.T) string {
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	return dir
 }
+
+// fillHostDisk leaves no room in dir, until the result is called.
+func fillHostDisk(t *testing.T, dir string) (free func()) {
+	other := filepath.Join(dir, "other")
+	if err := os.WriteFile(other, make([]byte, 33<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("filling the disk gives %v", err)
+	}
+	return func() { check(t, os.Remove(other)) }
+}
+
+func TestAVolumeIsWrittenAndCutWhileTheHostsDiskIsFull(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	first, im := newVolume(t, smallSize)
+	old := writeRandom(t, first, "old", size)
+	unread := writeRandom(t, first, "unread", 3*size)
+	im.commit(t, first)
+	c := im.config(t)
+	c.Dir, c.Overflow, c.Brief = smallHostDisk(t), 32<<20, true
+	v := openVolume(t, c)
+	free := fillHostDisk(t, c.Dir)
+	check(t, v.Hurry(t.Context()))
+	expectFile(t, v, "old", old)
+	var want []byte
+	for range 3 {
+		want = writeRandom(t, v, "new", size/4)
+		im.commit(t, v)
+	}
+	im.fsck(t)
+	expectFile(t, openVolume(t, im.config(t)), "new", want)
+
+	free()
+	check(t, v.Load(t.Context()))
+	eventually(t, "the blocks are on the disk", func() bool { return held(t, v) >= 4*size })
+	check(t, v.Resave(t.Context(), true))
+	im.commit(t, v)
+	last := openVolume(t, im.config(t))
+	for name, content := range map[string][]byte{"old": old, "unread": unread, "new": want} {
+		expectFile(t, last, name, content)
+	}
+}

@@ -35,8 +35,8 @@ const failurePrefix = "failed: "
 
 // A serverConfig is what a block server is told.
 type serverConfig struct {
-	Dir  string
-	Size int64
+	Dir            string
+	Size, Overflow int64
 	// Present is the blocks of the base. Image and Shown are as in a fetcher.
 	Present, Image, Shown page.Ranges
 	History               []byte
@@ -63,19 +63,26 @@ func serve() {
 		die(errors.New("the saved volume is larger than its size"))
 	}
 	early, recent := parseHistory(c.History)
-	fs := &diskFS{disk: newDisk(uint64(c.Size), cache, c.Present), history: newHistory(recent)}
-	ctl := &control{diskFS: fs, dir: c.Dir}
+	blocks := &overflow{disk: cache, limit: uint64(c.Overflow)}
+	fs := &diskFS{disk: newDisk(uint64(c.Size), blocks, c.Present), history: newHistory(recent)}
+	ctl := &control{diskFS: fs, dir: c.Dir, overflow: blocks, overflowed: make(chan struct{}, 1)}
 	fs.store = ctl.write
 	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
 	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
 	shared, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", ctl.counterFD), os.O_RDWR, 0)
 	must(err)
 	fs.changes, err = mapCounter(shared)
-	must(errors.Join(err, shared.Close()))
+	must(err)
+	blocks.memory = sharedBlocks{shared}
+	go func() {
+		for range ctl.overflowed {
+			ctl.emptyOverflow()
+		}
+	}()
 
 	f := &fetcher{
 		disk: fs.disk, base: &customer{dir: c.Dir, stuck: ctl.freeWorker}, image: c.Image, shown: c.Shown,
-		fail: die, shared: fs.changes, inFlight: map[uint64]chan struct{}{},
+		fail: die, orHold: ctl.orHold, hasRoom: func() bool { return room.Of(c.Dir).Free > stripeSize }, shared: fs.changes, inFlight: map[uint64]chan struct{}{},
 	}
 	fs.fetcher = f
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
@@ -130,6 +137,9 @@ type control struct {
 	load      func()
 	counterFD int
 	dir       string
+	overflow  *overflow
+	// overflowed says that it may have been given blocks.
+	overflowed chan struct{}
 	// growing is held from the check of a write until it is stored, and guards leastHeld.
 	growing sync.Mutex
 	// leastHeld is the least that the volume has had of the disk under [room.NoOverdraft], or 0.
@@ -163,6 +173,7 @@ func (c *control) accept(l net.Listener) {
 		}
 		c.current = newWire(conn)
 		c.changes.setPressure(room.Ample) // This worker may be of a release that would not notice a voided cut.
+		c.changes.setReadsOverflow(false)
 		must(c.disk.release(false))
 		go c.serve(c.current)
 		c.mu.Unlock()
@@ -236,6 +247,11 @@ func (c *control) layout() (layout, error) {
 		return layout{}, nil
 	}
 	l, err := c.disk.layout()
+	if held := c.overflow.ranges(); len(held) > 0 {
+		if l.Held = held.Intersect(l.slots(c.disk.size)); len(l.Held) > 0 && !c.changes.readsOverflow() {
+			return layout{}, errors.New("the host's disk is full, and this worker's release cannot read the blocks that wait for room")
+		}
+	}
 	c.fetcher.coverImage(&l)
 	return l, err
 }

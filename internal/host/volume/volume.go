@@ -48,6 +48,8 @@ type Config struct {
 	Dir string
 	// Size is in bytes, and never changes for an actor.
 	Size int64
+	// Overflow is how many bytes of blocks may wait in memory while the host's disk has no room.
+	Overflow int64
 	// Base opens the saved blocks. Nil makes a new file system.
 	Base Opener
 	// Lost, Fetched and Bulk are as in a [Source].
@@ -84,6 +86,7 @@ type Volume struct {
 	state        state
 	root         *os.File // opened before any write, so that syncfs reports every failed one
 	blocks       *blockFile
+	shared       *os.File // has the counter and the overflow, or is nil
 	errors       *os.File // the file system's count of them
 	server       *wire
 	supplier     *supplier
@@ -167,7 +170,7 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 		}
 	}
 	st := state{Size: c.Size}
-	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried, Brief: c.Brief}
+	told := serverConfig{Dir: c.Dir, Size: c.Size, Overflow: c.Overflow, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried, Brief: c.Brief}
 	told.Mirrored, told.Sums = c.Mirror.handOver(c.Dir)
 	for _, r := range told.Mirrored {
 		v.supplier.noteSent(r)
@@ -269,6 +272,7 @@ func (v *Volume) attach(st state) (err error) {
 		v.root.Close()
 		v.blocks.file.Close()
 		v.errors.Close()
+		v.shared.Close()
 		process.Close()
 	}
 	if err := errors.Join(rootErr, blocksErr, errorsErr, processErr, v.ext4Errors(), v.limitDirty(0), v.unlinked.load(v.dir, st.Loop), v.greet()); err != nil {
@@ -318,12 +322,12 @@ func (v *Volume) greet() error {
 	if v.resavesAll = answer.ResavesDiscards; answer.Counter == 0 {
 		return nil
 	}
-	f, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", v.state.Pid, answer.Counter), os.O_RDWR, 0)
-	if err != nil {
+	if v.shared, err = os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", v.state.Pid, answer.Counter), os.O_RDWR, 0); err != nil {
 		return err
 	}
-	defer f.Close()
-	v.changes, err = mapCounter(f)
+	if v.changes, err = mapCounter(v.shared); err == nil {
+		v.changes.setReadsOverflow(true)
+	}
 	return err
 }
 

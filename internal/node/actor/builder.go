@@ -37,7 +37,7 @@ type builder struct{ *parts }
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Generation, with *helpers) (err error) {
 	actor, from := in.record.Spec, plan.From
-	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
+	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, Overflow: volumeOverflow, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 && plan.Why != life.Browse && !from.Afresh {
 		actor.Memory = saved.Manifest.Footprint.MemoryToRestore(actor.Memory)

@@ -20,6 +20,9 @@ const shortOfDisk = "its worker's disk is nearly full, so its writes fail with E
 // leastThrowaway is what a volume that is only read from may hold, however full the disk is.
 const leastThrowaway = 32 << 20
 
+// volumeOverflow is what a volume may keep in the host's memory, while the disk has no room for it.
+const volumeOverflow = 128 << 20
+
 // Together the actors may write fastest bytes a second into their caches. They are looked at before
 // they could have filled the disk, and at least after longestLook.
 const fastest, longestLook = 8e9, 2 * time.Second

@@ -30,8 +30,11 @@ type Log struct {
 	saved      int64 // where the last committed cut ended
 	marked     Mark  // the newest, until it is committed
 	closed     bool
+	removed    bool
 	readers    int
 	grown      chan struct{} // closed and replaced at each change
+	// inMemory says that the window is, for want of room. Unspooled says that output may have been taken since, and not appended.
+	inMemory, unspooled bool
 }
 
 // Open opens or creates the log at path, which keeps about limit bytes.
@@ -129,9 +132,14 @@ func (t *Log) Append(stream Stream, data []byte) error {
 		}
 		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
 	}
-	if _, err := t.window.WriteAt(p, t.end); err != nil {
+	_, err := t.window.WriteAt(p, t.end)
+	if t.overflowLocked(err) {
+		_, err = t.window.WriteAt(p, t.end)
+	}
+	if err != nil {
 		return errors.Join(err, t.window.truncate(t.end))
 	}
+	t.unspooled = t.unspooled && stream == System
 	t.end += int64(len(p))
 	close(t.grown)
 	t.grown = make(chan struct{})
@@ -149,7 +157,7 @@ func (t *Log) trimLocked() error {
 			return err
 		}
 	}
-	keep := t.marked.unsaved().Union(page.Ranges{{Start: uint64(t.start), End: uint64(t.end)}})
+	keep := t.keptLocked()
 	_ = t.window.slide(t.path, int64(keep[0].Start), keep) // There is room to spare, and the next trim tries again.
 	return nil
 }

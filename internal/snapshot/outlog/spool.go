@@ -26,6 +26,12 @@ const padded, unread = 0x80, "\xff"
 
 // openSpool outwaits a lack of descriptors, as during the restore of an actor that has very many: a failure would end this one.
 func (t *Log) openSpool() (spool *os.File, err error) {
+	t.mu.Lock()
+	inMemory := t.inMemory
+	t.unspooled = inMemory
+	if t.mu.Unlock(); inMemory {
+		return memoryFile()
+	}
 	open := func() error {
 		if spool, err = os.OpenFile(t.path+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
 			return err
@@ -42,7 +48,11 @@ func (t *Log) openSpool() (spool *os.File, err error) {
 
 // Take is a read from a pipe that does not block, after which the caller appends the bytes to the
 // log. If the process is killed in between, the next [Open] does that. Calls must take turns.
-func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
+func (t *Log) Take(pipe int, stream Stream, p []byte) (int, error) {
+	return t.takeAnyway(func() (int, error) { return t.splice(pipe, stream, p) })
+}
+
+func (t *Log) splice(pipe int, stream Stream, p []byte) (int, error) {
 	spool, err := t.openSpool()
 	if err != nil {
 		return 0, err
@@ -65,6 +75,10 @@ func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
 // TakeUnspliced is [Log.Take] for a terminal, from which the kernel does not splice. It calls fill, which has [Fill]
 // called on the spool, best by a process that outlives this one. P must hold a page.
 func (t *Log) TakeUnspliced(fill func(spool *os.File) error, stream Stream, p []byte) (int, error) {
+	return t.takeAnyway(func() (int, error) { return t.takeFilled(fill, stream, p) })
+}
+
+func (t *Log) takeFilled(fill func(spool *os.File) error, stream Stream, p []byte) (int, error) {
 	spool, err := t.openSpool()
 	if err != nil {
 		return 0, err
@@ -181,5 +195,8 @@ func lastRead(data []byte) int {
 
 // Remove deletes the log's files. It can be read until it is closed.
 func (t *Log) Remove() error {
+	t.mu.Lock()
+	t.removed = true
+	t.mu.Unlock()
 	return errors.Join(os.Remove(t.path), os.RemoveAll(t.path+SpoolSuffix), os.RemoveAll(t.path+slidingSuffix))
 }

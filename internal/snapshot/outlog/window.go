@@ -83,17 +83,29 @@ func (w *window) slide(path string, first int64, keep page.Ranges) error {
 		return err
 	}
 	next := window{file, int64(page.Floor(uint64(first))) - page.Size} // The header has a page of its own.
-	_, err = file.Write(binary.LittleEndian.AppendUint64([]byte(baseMagic), uint64(next.base)))
+	return w.replace(path, next, next.fill(*w, keep))
+}
+
+// fill gives a new window its header, and some ranges of another.
+func (w window) fill(from window, keep page.Ranges) (err error) {
+	if w.base != 0 {
+		_, err = w.file.Write(binary.LittleEndian.AppendUint64([]byte(baseMagic), uint64(w.base)))
+	}
 	for _, r := range keep {
-		if err == nil {
-			_, err = io.Copy(io.NewOffsetWriter(next, int64(r.Start)), io.NewSectionReader(w, int64(r.Start), int64(r.Len())))
+		if start := max(int64(r.Start), w.first()); err == nil && start < int64(r.End) {
+			_, err = io.Copy(io.NewOffsetWriter(w, start), io.NewSectionReader(from, start, int64(r.End)-start))
 		}
 	}
+	return err
+}
+
+// replace puts next at path in place of w, or removes it if filling it has failed with err.
+func (w *window) replace(path string, next window, err error) error {
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = os.Rename(next.file.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return errors.Join(err, next.file.Close(), os.Remove(next.file.Name()))
 	}
 	w.file.Close()
 	*w = next

@@ -1,0 +1,98 @@
+package outlog
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
+)
+
+// A log that finds the disk full moves to memory until there is room again. Meanwhile its path is a link
+// to itself, so that the next process fails to open it, and does not take an outdated file for all of it.
+
+func memoryFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("log", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(fd), "log"), os.NewSyscallError("keep a log in memory", err)
+}
+
+// keptLocked returns what can still be read of the log.
+func (t *Log) keptLocked() page.Ranges {
+	all := page.Ranges{{Start: uint64(t.start), End: uint64(t.end)}}
+	return t.marked.unsaved().Union(all)
+}
+
+// copyToLocked returns the window as it is once it has been copied to an empty file.
+func (t *Log) copyToLocked(file *os.File) (window, error) {
+	next := window{file, t.window.base}
+	return next, errors.Join(next.fill(t.window, t.keptLocked()), next.truncate(t.end))
+}
+
+// overflowLocked moves the log to memory if err says that the disk is full, and reports whether it is there.
+func (t *Log) overflowLocked(err error) bool {
+	if !errors.Is(err, unix.ENOSPC) || t.closed {
+		return false
+	} else if t.inMemory {
+		return true
+	}
+	file, err := memoryFile()
+	if err != nil {
+		return false
+	}
+	next, err := t.copyToLocked(file)
+	link := t.path + slidingSuffix
+	if err != nil || !t.removed && (os.RemoveAll(link) != nil || os.Symlink(filepath.Base(t.path), link) != nil || os.Rename(link, t.path) != nil) {
+		file.Close()
+		return false
+	}
+	t.window.file.Close()
+	t.window, t.inMemory = next, true
+	time.AfterFunc(returnEvery, t.returnToDisk)
+	return true
+}
+
+const returnEvery = 250 * time.Millisecond
+
+func (t *Log) returnToDisk() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed && !t.removed && (t.unspooled || t.returnLocked() != nil) {
+		time.AfterFunc(returnEvery, t.returnToDisk)
+	}
+}
+
+func (t *Log) returnLocked() error {
+	if err := room.Of(filepath.Dir(t.path)).Check(int64(t.keptLocked().Len())); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(t.path+slidingSuffix, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	next, err := t.copyToLocked(file)
+	if err = t.window.replace(t.path, next, err); err == nil {
+		t.inMemory = false
+	}
+	return err
+}
+
+// takeAnyway repeats a take that the disk has had no room for, and that has therefore read nothing, with the log in memory.
+func (t *Log) takeAnyway(take func() (int, error)) (int, error) {
+	n, err := take()
+	t.mu.Lock()
+	again := n == 0 && t.overflowLocked(err)
+	t.mu.Unlock()
+	if again {
+		n, err = take()
+	}
+	if n == 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.unspooled = false
+	}
+	return n, err
+}
