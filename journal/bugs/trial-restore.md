@@ -11,7 +11,7 @@
 - The copy reads the cut's changes over the writer's last generation (`page.Overlay`). To read the uploaded cut, as a move does, would have missed followers' cuts, and those that their commit carries.
 - A shape is a set of traits (`engine/traits.go`), and not one hash. A hash of a build's state is new for each combination of its processes, and the set is soon complete: a loop of pipelines in a tmpfs was tried at 6 of 40 cuts, and seven real programs under bubblewrap at 5 to 17 of their first 300 or so, with no failure. An instance begins with the traits of what it was restored from.
 - The copy has its own ID, volume, cgroup and closed link, and spare device numbers. Its volume never loads unasked, which could have filled the disk.
-- A failure to build the sandbox or read the pages, a host's lack of descriptors and a timeout are mistrials. The cut passes and its shape stays untried, since to refuse would keep a sound actor from being drained off a full disk. A call that has slept for over 10 s at the timeout is a failure: a full backlog blocks `connect` for ever.
+- A failure to build the sandbox or read the pages, a host's lack of descriptors and a timeout are mistrials. At first [the cut then passed](an-untried-cut-was-acknowledged.md). A call that has slept for over 10 s at the timeout is a failure: a full backlog blocks `connect` for ever.
 - After a refusal only a trial lets a cut pass, because the cause may be in no trait.
 
 **Tests.** `TestACutThatCannotBeRestoredIsRefused` and `TestAFollowerIsSentNoCutThatCannotBeRestored` fail without it. Also `TestAWorkersDeathInATrialLeavesOnlyTheActor`, `TestOnlyNewKindsOfSandboxedWorkAreTried`, `TestWhichCutsAreTriedAndRefused` and `TestAPreviewHasWhatTheCommitWillHave`.
@@ -29,4 +29,4 @@
 
 A trial also asked for spare room on the disk, of which there is none while any neighbour has filled its share. It now asks for what a cache does: `TestANeighbourThatHasFilledItsShareOfTheDiskStopsNoTrial`.
 
-**What it misses.** Another host's directories and kernel; limits that only the anonymous memory would reach, as the copy is hollow; a new combination of old traits, or a count that passes a limit without doubling; a state that is reached during a mistrial.
+**What it misses.** Another host's directories and kernel; limits that only the anonymous memory would reach, as the copy is hollow; a new combination of old traits, or a count that passes a limit without doubling.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/engine"
 )
@@ -95,6 +96,39 @@ func TestANeighbourThatHasFilledItsShareOfTheDiskStopsNoTrial(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestNoUntriedCutIsAcknowledgedOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	c := startUnrestorable(t, "0", "--lease=5s")
+	disk := filepath.Join(c.Dir, "nodes", "worker-1")
+	resizeDisk(t, c, 256<<20)
+	other, err := os.Create(disk + "/other")
+	must(t, err)
+	defer other.Close()
+	leave := func(free int64) {
+		awaitNoTrialCopy(c)
+		must(t, other.Truncate(0))
+		must(t, unix.Fallocate(int(other.Fd()), 0, 0, room.Of(disk).Free-free))
+	}
+	c.Run("exec", "a", "--", "touch", "/app/enter")
+	awaitStep(c, "inside")
+	history := c.Run("history", "a")
+	expectFailure := func(verb, cause string) {
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), cause) || c.Run("history", "a") != history {
+			t.Fatalf("a %s gives %v, and leaves\n%s", verb, err, c.Run("history", "a"))
+		}
+	}
+	leave(2 << 20)
+	expectFailure("checkpoint", "could not be tried")
+	expectFailure("move", "")
+	leave(40 << 20)
+	expectFailure("checkpoint", "restore fails")
+
+	c.Run("exec", "a", "--", "touch", "/app/leave")
+	awaitStep(c, "after")
+	leave(2 << 20)
+	c.Run("move", "a")
 }
 
 func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {

@@ -83,7 +83,6 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 	defer func() {
 		if result.err != nil {
 			in.savedLookups = 0
-			in.trials.noteUnsaved()
 		}
 		if err := c.close(result.err == nil); err != nil {
 			in.cancel(fmt.Errorf("the volume failed: %w", err))
@@ -95,10 +94,12 @@ func (in *saver) commitCut(ctx context.Context, c *cut, req request, began time.
 		return saved{err: err}
 	}
 	defer func() { in.resave(result.err, changes, c.Spaces) }()
-	if err := in.vetCut(ctx, c, changes, req); err != nil {
+	err = in.vetCut(ctx, c, changes, req)
+	spools := req.provisional && writer.MayRunAhead()
+	if c.untried = err != nil; c.untried && !in.mayPassUntried(err, spools && !req.promoted) {
 		return saved{err: err}
 	}
-	if req.provisional && writer.MayRunAhead() {
+	if spools {
 		return in.spoolCut(ctx, c, changes, req.promoted)
 	} else if in.lead.swapping != nil {
 		return saved{err: errCommitWaits}
@@ -144,9 +145,10 @@ type receipt struct {
 	at        time.Time
 	pause     time.Duration
 	hostFiles []fileref.HostFile
+	untried   bool
 }
 
-func (c *cut) receipt() receipt { return receipt{c.moment, c.At, c.Pause, c.HostFiles} }
+func (c *cut) receipt() receipt { return receipt{c.moment, c.At, c.Pause, c.HostFiles, c.untried} }
 
 func (in *saver) commitOptions(r receipt) snapshot.CommitOptions {
 	return snapshot.CommitOptions{Again: func(ctx context.Context) error {

@@ -30,6 +30,8 @@ type cut struct {
 	moment       Moment
 	// longFlush says that its flush took over [policy.LongFlush].
 	longFlush bool
+	// untried says that its trial restore could not be made. It may go to the follower, but is not promoted.
+	untried bool
 }
 
 // A checkpoint is the instance's part in one call of [engine.Tree.Cut], which runs its methods as the policy plans.

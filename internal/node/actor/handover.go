@@ -111,6 +111,13 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 // Round commits a checkpoint for a handover, outside the byte budget. After the first that is slowed, or finds the store
 // up to date, no other cut is taken until Thaw.
 func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
+	if err := in.round(ctx, slowed, beside); beside == nil || !errors.Is(err, errNoCopyRoom) {
+		return err
+	}
+	return nil // The last cut then has it all, and the target tries that.
+}
+
+func (in *Instance) round(ctx context.Context, slowed bool, beside Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if in.departure == nil && !slowed {

@@ -37,7 +37,7 @@ const swapPatience = 500 * time.Millisecond
 // promote begins to store the newest provisional cut, as the scheduler has granted. It runs on the instance's goroutine.
 func (in *saver) promote() {
 	writer := in.writer.Load()
-	if _, ahead := writer.Backlog(); !ahead || !writer.MayRunAhead() || in.lead.newest.at.IsZero() || in.ctx.Err() != nil {
+	if _, ahead := writer.Backlog(); !ahead || !writer.MayRunAhead() || in.lead.newest.at.IsZero() || in.lead.newest.untried || in.ctx.Err() != nil {
 		in.client().Promoted(in.outcome(saved{}))
 		return
 	}

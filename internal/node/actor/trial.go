@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"time"
@@ -21,14 +22,24 @@ import (
 const (
 	// A trial that has failed is repeated after retrialAfter, and only a second failure refuses the cut.
 	retrialAfter = 500 * time.Millisecond
+	// A cut that somebody waits for fails after mostMistrials.
+	mostMistrials = 3
 	// Trials that prove nothing new take at most one part in trialShare of an instance's time.
 	trialShare = 10
-	// refusalRest is the longest that a refusal stands for routine cuts without a trial.
+	// refusalRest is the longest that a refusal or a mistrial stands for routine cuts without a trial.
 	refusalRest = 5 * time.Second
+	// followersRest is the same for the mistrial of a follower's cut, which each further trial would delay.
+	followersRest = 30 * time.Second
 )
 
 // errMistrial marks a failure of a trial that is the host's or the store's, and so says nothing of the cut.
-var errMistrial = errors.New("the restore could not be tried")
+var errMistrial = errors.New("its sandbox has a new state, whose restore could not be tried")
+
+// The mistrials that a move does not wait out.
+var (
+	errHurried    = fmt.Errorf("%w: the actor must leave at once", errMistrial)
+	errNoCopyRoom = fmt.Errorf("%w: the worker lacks the disk or the memory for a copy; free some, or move the actor", errMistrial)
+)
 
 // trials is what an instance knows of the restores of its cuts. Only its goroutine, or a departure, uses it.
 type trials struct {
@@ -41,9 +52,12 @@ type trials struct {
 	suspects shape.Shape
 	// Until restUntil, the last refusal or mistrial stands for further trials.
 	restUntil time.Time
+	mistrial  error
+	// timeouts counts the trials that have run out of time.
+	timeouts int
 }
 
-// vetCut returns a [*life.CaptureError] if c cannot be restored.
+// vetCut returns a [*life.CaptureError] if c cannot be restored, and an [errMistrial] if that is unknown.
 func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req request) error {
 	if req.handover != nil && req.beside != nil { // A move's target rebuilds it before the commit.
 		return nil
@@ -54,6 +68,11 @@ func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req 
 		slog.Info("tried a restore", "actor", in.record.Spec.Name, "took", round(time.Since(began)), "error", err)
 		return err
 	})
+}
+
+// mayPassUntried reports whether a cut goes on although vetCut has returned err. It does if the work in it could otherwise be lost with the host.
+func (in *saver) mayPassUntried(err error, onlyForFollower bool) bool {
+	return errors.Is(err, errMistrial) && (onlyForFollower || in.hurried.Err() != nil)
 }
 
 // judge calls try as often as it takes to decide about a cut of that shape.
@@ -74,10 +93,18 @@ func (t *trials) judge(ctx context.Context, traits shape.Shape, req request, try
 	case suspect && rests && req.routine:
 		return t.refusal
 	case t.refusal != nil: // Its cause may be in no trait, so only a trial lifts it.
-	case len(untried) == 0, rests && req.handover == nil:
+	case len(untried) == 0:
 		return nil
+	case rests && req.routine:
+		return t.mistrial
 	}
 	err := try()
+	for tries := 1; tries < mostMistrials && !req.routine && !suspect; tries++ {
+		if !errors.Is(err, errMistrial) || errors.Is(err, errHurried) || timers.Sleep(ctx, retrialAfter) != nil {
+			break
+		}
+		err = try()
+	}
 	if err != nil && !errors.Is(err, errMistrial) && !suspect && timers.Sleep(ctx, retrialAfter) == nil {
 		err = try()
 	}
@@ -88,23 +115,18 @@ func (t *trials) judge(ctx context.Context, traits shape.Shape, req request, try
 	} else if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	t.restUntil = began.Add(trialShare * time.Since(began))
+	rest := refusalRest
+	if req.provisional && !suspect && errors.Is(err, errMistrial) {
+		rest = followersRest
+	}
+	t.restUntil = time.Now().Add(min((trialShare-1)*time.Since(began), rest))
 	if !errors.Is(err, errMistrial) {
 		t.refusal, t.suspects = &life.CaptureError{Err: tracee.Unsupported("a state whose restore fails: %v", err)}, untried
-	} else if !suspect {
-		t.refusal = nil
-	}
-	if t.refusal != nil {
-		t.restUntil = time.Now().Add(min(time.Until(t.restUntil), refusalRest))
+	} else if !suspect || req.beside != nil { // A move's target can decide.
+		t.mistrial = err
+		return err
 	}
 	return t.refusal
 }
 
 func (t *trials) acquit() { t.refusal, t.suspects, t.restUntil = nil, nil, time.Time{} }
-
-// noteUnsaved ends the rest after a mistrial. Its cause may be what has kept a cut from being saved, and be gone once one is.
-func (t *trials) noteUnsaved() {
-	if t.refusal == nil {
-		t.restUntil = time.Time{}
-	}
-}

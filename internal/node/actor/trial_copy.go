@@ -31,6 +31,10 @@ const (
 	trialPrefix = "trial-"
 	// A worker begins trialWidth trials at once. One that takes over trialTurn keeps no other waiting, and after trialPatience it ends.
 	trialWidth, trialTurn, trialPatience = 4, 2 * time.Second, 20 * time.Second
+	// Each trial that has run out of time doubles the patience for that instance, up to mostDoublings times.
+	mostDoublings = 3
+	// trialSpareMemory is what a trial leaves available on the host.
+	trialSpareMemory = 256 << 20
 	// hastyPatience is what a trial has left after [Instance.Hurry].
 	hastyPatience = time.Second
 	// A cut for a follower needs no store, so its trial waits only storePatience for one that is silent.
@@ -45,7 +49,7 @@ func (in *saver) limitTrial(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(in.hurried, func() {
 		if timers.Sleep(ctx, hastyPatience) == nil {
-			cancel(fmt.Errorf("%w: the actor must leave at once", errMistrial))
+			cancel(errHurried)
 		}
 	})
 	return ctx, func() { stop(); cancel(nil) }
@@ -65,16 +69,21 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, 
 	defer blob.Advanced(ctx)
 
 	footprint, r := in.footprint(changes), in.record
-	if room.Of(h.config.Dir).CheckCache(0) != nil || uint64(2*footprint.Memory) > availableMemory() {
-		return fmt.Errorf("%w: the host has no room for a copy", errMistrial)
+	if has, _ := in.sandbox.Cgroup().Resident(); !h.hasRoomForTrial(has.Shared) { // It fails only as the instance ends.
+		return errNoCopyRoom
 	}
 	r.ID, r.Spec.Memory = trialPrefix+format.NewID(), footprint.MemoryToRestore(in.sizing.memory.Load())
 	trial, writer := h.newInstance(r), in.writer.Load()
 	defer trial.cancel(life.ErrUnused)
-	ctx, cancel := context.WithTimeout(ctx, trialPatience)
-	defer cancel()
-	ctx, unbind := trial.bound(ctx)
+	timed, cancel := context.WithTimeout(ctx, trialPatience<<min(in.trials.timeouts, mostDoublings))
+	defer func() {
+		if cancel(); errors.Is(timed.Err(), context.DeadlineExceeded) {
+			in.trials.timeouts++
+		}
+	}()
+	ctx, unbind := trial.bound(timed)
 	defer unbind()
+	go trial.endWithoutRoom()
 	pages := writer.Preview(changes)
 	defer pages.Close()
 	source := trialSource{pages, storeWatch{trial.cancel, trialPatience}}
@@ -84,7 +93,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, 
 	silence := source.expect()
 	err := in.saveHostFiles(ctx, c.HostFiles) // The host may have replaced some.
 	if silence.Stop(); err != nil {
-		return fmt.Errorf("%w: %w", errMistrial, cmp.Or(context.Cause(ctx), err))
+		return asMistrial(cmp.Or(context.Cause(ctx), err))
 	}
 
 	verdict := make(chan error, 1)
@@ -101,14 +110,36 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, 
 	case err := <-verdict:
 		return err
 	case <-time.After(cutPatience): // It waits for something that heeds no context, such as a lock of a stopped worker's.
-		return fmt.Errorf("%w: %w", errMistrial, context.Cause(ctx))
+		return asMistrial(context.Cause(ctx))
+	}
+}
+
+func asMistrial(cause error) error {
+	if errors.Is(cause, errMistrial) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", errMistrial, cause)
+}
+
+// hasRoomForTrial reports whether a copy may take more, and so many bytes of memory for certain. Most take little of either.
+func (h *Host) hasRoomForTrial(memory int64) bool {
+	disk := room.Of(h.config.Dir)
+	return disk.Free > disk.Floor()/4 && availableMemory() > uint64(memory)+trialSpareMemory
+}
+
+// endWithoutRoom ends a trial before it has taken the last of the host's disk or memory.
+func (in *Instance) endWithoutRoom() {
+	for timers.Sleep(in.ctx, 20*time.Millisecond) == nil {
+		if !in.host.hasRoomForTrial(0) {
+			in.cancel(errNoCopyRoom)
+		}
 	}
 }
 
 // rebuildOnTrial is [Instance.rebuild] for a trial. It leaves out the logs, connections to the outside, and most anonymous memory.
 func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages trialSource, firstName string) error {
 	if err := in.buildForTrial(ctx, state, pages, firstName); err != nil {
-		return fmt.Errorf("%w: %w", errMistrial, cmp.Or(context.Cause(ctx), err))
+		return asMistrial(cmp.Or(context.Cause(ctx), err))
 	}
 	defer context.AfterFunc(ctx, in.volume.Abort)() // Nothing else wakes a process that waits for a block.
 	in.tree.LeaveHollow()
@@ -117,13 +148,13 @@ func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages tria
 		return err
 	}
 	if cause := cmp.Or(in.checkKills(), context.Cause(ctx), in.volume.Err()); cause != nil {
-		return fmt.Errorf("%w: %w", errMistrial, cause)
+		return asMistrial(cause)
 	} else if in.ranOut() {
 		return fmt.Errorf("it takes more memory than the actor's limit: %w", err)
 	}
 	slow := obstacle.In(err) && !errors.Is(err, hostproc.ErrGone)
 	if slow || errors.Is(err, errHostFile) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) {
-		return fmt.Errorf("%w: %w", errMistrial, err)
+		return asMistrial(err)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 		req     request
 		trials  []error // Each takes a second.
 		refused bool
-		unsaved bool // Its upload fails.
+		untried bool
 	}
 	small, large, other := shape.Shape{1: 1}, shape.Shape{1: 2}, shape.Shape{1: 1, 2: 1}
 	bad, mistrial := errors.New("permission denied"), fmt.Errorf("%w: the disk is full", errMistrial)
@@ -31,9 +31,11 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 		"one failure":       {{shape: small, trials: []error{bad, nil}}, {shape: small}},
 		"the sandbox ends":  {{shape: small, trials: fails, refused: true}, {}, {shape: small, trials: fails, refused: true}},
 		"a cause unseen":    {{shape: small, trials: passes}, {shape: other, trials: fails, refused: true}, {shape: small, trials: fails, refused: true}, {shape: small, trials: passes}},
-		"a mistrial passes": {{shape: small, trials: []error{mistrial}}, {shape: small}, {shape: small, after: time.Minute, trials: fails, refused: true}},
-		"a last cut":        {{shape: small, trials: []error{mistrial}}, {shape: small, req: last, trials: fails, refused: true}},
-		"after an outage":   {{shape: small, trials: []error{mistrial}, unsaved: true}, {shape: small, trials: fails, refused: true}},
+		"a mistrial stands": {{shape: small, req: routine, trials: []error{mistrial}, untried: true}, {shape: small, req: routine, untried: true}, {shape: small, req: routine, after: refusalRest, trials: fails, refused: true}},
+		"a request":         {{shape: small, trials: []error{mistrial, mistrial, mistrial}, untried: true}, {shape: small, trials: []error{mistrial, nil}}},
+		"a hurry":           {{shape: small, req: last, trials: []error{errHurried}, untried: true}},
+		"a last cut":        {{shape: small, req: routine, trials: []error{mistrial}, untried: true}, {shape: small, req: last, trials: fails, refused: true}},
+		"after an outage":   {{shape: small, req: routine, trials: []error{mistrial}, untried: true}, {shape: small, trials: fails, refused: true}},
 		"a refusal stands": {
 			{shape: small, trials: fails, refused: true}, {shape: other, req: routine, refused: true}, {shape: small, trials: []error{mistrial}, refused: true},
 			{shape: small, req: routine, after: refusalRest, trials: passes},
@@ -51,11 +53,8 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 						err, c.trials = c.trials[0], c.trials[1:]
 						return err
 					})
-					if _, refused := errors.AsType[*life.CaptureError](err); refused != c.refused || refused != (err != nil) || len(c.trials) > 0 {
+					if _, refused := errors.AsType[*life.CaptureError](err); refused != c.refused || c.untried != errors.Is(err, errMistrial) || (refused || c.untried) != (err != nil) || len(c.trials) > 0 {
 						t.Fatalf("cut %d: %v, with %d trials left", i, err, len(c.trials))
-					}
-					if c.refused || c.unsaved {
-						known.noteUnsaved()
 					}
 				}
 			})
