@@ -189,7 +189,7 @@ var Bugs = []Bug{
 		"internal/node/actor/delivery.go", "s.FollowerAt = at", "s.FollowerAt, s.CutAt = at, at",
 	}}},
 	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
-		"internal/snapshot/provisional.go", "} else if manifest == (format.Ref{}) {", "} else if true {",
+		"internal/snapshot/provisional.go", "} else if note.Ref == (format.Ref{}) {", "} else if true {",
 	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/service/describe.go", "PageToken, !caller.IsTenant(ctx)", "PageToken, true",
