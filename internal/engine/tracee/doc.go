@@ -29,7 +29,7 @@ import (
 
 var le = binary.LittleEndian
 
-// ErrBlocked comes with the end of a group's context, if an injected call had long been asleep by then, and not for a disk or a processor.
+// ErrBlocked says that an injected call has long been asleep, and not for a disk, a page or a processor.
 var ErrBlocked = errors.New("the call blocks")
 
 // An UnsupportedError names state that cannot be saved.

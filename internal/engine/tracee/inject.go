@@ -300,6 +300,7 @@ func (t *Thread) follow(request int, wanted func(ptrace.Event) bool) (ptrace.Eve
 // thread to find its own way back.
 func (t *Thread) await() (ptrace.Event, error) {
 	g := t.Process.group
+	var sleep unbrokenSleep
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		e, err := t.poll()
 		switch {
@@ -320,6 +321,8 @@ func (t *Thread) await() (ptrace.Event, error) {
 			err = fmt.Errorf("no answer from several threads: %w", obstacle.Busy)
 		case b.Elapsed() > callLimit && !t.Process.made:
 			err = fmt.Errorf("no answer in %v: %w", callLimit, obstacle.Busy)
+		case b.Elapsed() > callLimit && sleep.lasts(t.Tid):
+			err = ErrBlocked
 		default:
 			continue
 		}
