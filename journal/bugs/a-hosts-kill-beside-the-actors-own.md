@@ -14,3 +14,10 @@ A kill is foreign if its first line names another shortage, or if such a second 
 **Left.** The counts decide alone where the worker cannot read `/dev/kmsg`, and for a kill beyond those ten while no worker runs or for a limit further up.
 
 **Tests.** `TestTheLogTellsAHostsKillJustAfterTheGroupsOwnShortage` puts a look into each gap between the two lines and the count. `TestTheLogTellsAHostsKillFromBeforeTheWatch`.
+
+## A needless rollback that this brought
+
+**Found by** a model that read the fix, and shown with the same files. Each instance of an actor on one worker has a group of the same name. So a new worker found the host's kill of an *earlier* instance in the log, and ended the present one if that had ever lost a process to its own limit.
+It now heeds only as many of the last victims as the group has had kills. `TestTheHostsKillInAnEarlierGroupOfThatNameIsNotThisOnes` fails without that. Own kills that the log has left out can still let the earlier one count.
+
+A wrong guess: a line that another processor's message has split might have read as a foreign kill. It does not, and the first test now has that case.

@@ -53,7 +53,8 @@ func (g *Group) WatchOOM() *OOMWatch {
 	}
 	kills, _ := g.OOMKills() // A failure shows at the first look.
 	if kills > 0 {
-		w.news.foreign = w.log.read().foreign
+		past := w.log.read() // Victims before its own kills were those of an earlier group of that name.
+		w.news.foreign = past.foreign && int64(past.later) < kills
 	} else {
 		w.log.skip()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,6 +134,7 @@ func TestTheLogTellsAHostsKillJustAfterTheGroupsOwnShortage(t *testing.T) {
 		outside       bool
 	}{
 		"its own":                 {[]string{ownVictim}, []string{groupsKill}, false},
+		"its own, in two records": {[]string{ownVictim[:strings.Index(ownVictim, ",task_memcg")], "eth0: link up", ",task_memcg=/w/actor,task=cc1,pid=7,uid=9"}, []string{groupsKill}, false},
 		"its own, one of many":    {nil, []string{groupsKill}, false},
 		"beside a neighbour's":    {[]string{neighbour, hostsKill, ownVictim}, []string{groupsKill}, false},
 		"for a limit further up":  {[]string{parentsVictim}, []string{groupsKill}, true},
@@ -169,4 +171,14 @@ func TestTheLogTellsAHostsKillFromBeforeTheWatch(t *testing.T) {
 		g.begin()
 		g.expect(0, 0, int64(outside))
 	}
+}
+
+// Each instance of an actor on one worker has a group of the same name.
+func TestTheHostsKillInAnEarlierGroupOfThatNameIsNotThisOnes(t *testing.T) {
+	g := newMadeUpGroup(t, false)
+	g.shortages = 1
+	g.log(hostsVictim, hostsKill, ownVictim, groupsKill)
+	g.kill(1)
+	g.begin()
+	g.expect(0, 0, 0)
 }

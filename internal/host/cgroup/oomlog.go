@@ -27,6 +27,8 @@ type oomNews struct {
 	// victims are the names of the group's, and foreign says that one died for a shortage elsewhere.
 	victims []string
 	foreign bool
+	// later counts the victims since the last such one.
+	later int
 	// unplaced says that the machine's shortage has cost a process of an unknown group.
 	unplaced bool
 }
@@ -66,7 +68,9 @@ func (l *oomLog) take(text string, news *oomNews) {
 		if groups, task, _ := strings.Cut(text, ",task="); strings.HasSuffix(groups, l.group) {
 			name, _, _ := strings.Cut(task, ",pid=")
 			news.victims = append(news.victims, name)
-			news.foreign = news.foreign || !strings.Contains(groups, l.group+",task_memcg=")
+			if news.later++; !strings.Contains(groups, l.group+",task_memcg=") {
+				news.foreign, news.later = true, 0
+			}
 		}
 	case strings.HasPrefix(text, "Out of memory") && strings.Contains(text, ": Killed process "):
 		news.unplaced, l.placed = news.unplaced || !l.placed, false
