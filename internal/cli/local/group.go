@@ -173,8 +173,11 @@ func removeTree(dir string) error {
 			}
 		}
 	}
-	if err := os.Remove(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	// An actor's processor cgroup is outside its node's, and the disk that names it may have failed.
+	for _, dir := range []string{cgroup.LegacyCPU(dir), dir} {
+		if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -90,15 +90,28 @@ func below(name string, groups []procfs.Cgroup, mounts []*procfs.MountInfo) (Pat
 		own = filepath.Dir(own)
 	}
 	unified := filepath.Join(own, name)
-	// Callers in different unified cgroups may share their version 1 ones.
-	sum := sha256.Sum256([]byte(unified))
 	dirOf := func(controller string) string {
 		if dir := ownDir(controller, groups, mounts); dir != "" {
-			return filepath.Join(dir, fmt.Sprintf("%s-%x", name, sum[:6]))
+			return filepath.Join(dir, legacyName(unified))
 		}
 		return unified
 	}
 	return Paths{Unified: unified, Memory: dirOf("memory"), Pids: dirOf("pids"), CPU: dirOf("cpu")}, nil
+}
+
+// legacyName is that of a group in version 1 hierarchies. Callers in different unified cgroups may share their directories there.
+func legacyName(unified string) string {
+	sum := sha256.Sum256([]byte(unified))
+	return fmt.Sprintf("%s-%x", filepath.Base(unified), sum[:6])
+}
+
+// LegacyCPU returns the [Paths.CPU] that ForActor has given the group at unified, if that was called
+// in the caller's own processor cgroup. It returns "" unless that is of version 1.
+func LegacyCPU(unified string) string {
+	if dir := callersLegacyDir()("cpu"); dir != "" {
+		return filepath.Join(dir, legacyName(unified))
+	}
+	return ""
 }
 
 // ownDir finds the caller's directory in the version 1 hierarchy of a controller,
