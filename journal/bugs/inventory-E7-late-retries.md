@@ -8,7 +8,8 @@
 
 **Cost.** An obstacle that lasts, and whose failed pauses take over 100 ms each, gets up to four more of them. Those short stops add 0.5% of the actor's time.
 
-**Not done.** After minutes of long pauses that failed for another reason, such as a disk that did not flush, the next still waits for a hundred times the last pause.
+**A disk that did not flush** was left at first, as a model that read this noted. After an hour of it, the policy saved the actor 15 minutes after the disk's return. Such a wait is now probed too, with a flush of 80 ms, which adds 0.8% of the actor's time. `TestADiskThatLongFailedToFlushIsSoonFoundToBeBack` fails without that.
+An injected call that gets no answer has no short form. After minutes of those the wait is still a hundred times the pause, which is the promised 1%. A requested checkpoint does not wait.
 
 **Tests.** `TestLongFailedPausesPutOffNoRoutineCutForLongerThanTheyWarrant` and `TestAThreadThatWasLongLateIsSoonFoundToBeBack`. `TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime` demanded the 75 s: it now allows the four pauses, and no longer counts one that begins after its ten minutes.
 

@@ -156,12 +156,22 @@ func (c *Checkpoint) planAttempt(now time.Time) Plan {
 
 func (c *Checkpoint) beginAttempt(now time.Time) Plan {
 	c.state, c.attempt.began = attempting, now
+	if c.probesFlush() {
+		return Plan{Action: Attempt, FlushLimit: usualFlush}
+	}
 	return Plan{Action: Attempt, FlushLimit: c.policy.flush.get()}
+}
+
+func (c *Checkpoint) probesFlush() bool {
+	return c.attempt.probe && obstacle.In(c.policy.waste.last, obstacle.SlowFlush)
 }
 
 // learn keeps what an attempt has shown for later ones, in this checkpoint and the next.
 func (c *Checkpoint) learn(now time.Time, o Outcome) {
 	p, slow := c.policy, obstacle.In(o.Err, obstacle.SlowStop)
+	if c.probesFlush() && obstacle.In(o.Err, obstacle.SlowFlush) {
+		return
+	}
 	if o.Flush != nil {
 		p.flush.note(*o.Flush, c.burst.mayBeLong)
 	}

@@ -36,10 +36,10 @@ func (w *waste) note(now time.Time, paused time.Duration, err error) {
 // forgive takes a failed attempt whose pause the actor need not make up for.
 func (w *waste) forgive(now time.Time, err error) { w.last, w.seen = err, now }
 
-// probes reports whether a stop with the shortest limit may be tried now, to shorten a long wait. It costs
-// little, and works once a thread that was late has come back. If it is slow too, it is not to be noted.
+// probes reports whether an attempt with the shortest limits may be made now, to shorten a long wait. It costs
+// little, and works once a thread that was late has come back, or the disk. If it is slow too, it is not to be noted.
 func (w *waste) probes(now time.Time) bool {
-	if !obstacle.In(w.last, obstacle.SlowStop) || w.wait(now) <= checkpointTime || now.Sub(w.seen) < checkpointTime {
+	if !obstacle.In(w.last, obstacle.SlowStop, obstacle.SlowFlush) || w.wait(now) <= checkpointTime || now.Sub(w.seen) < checkpointTime {
 		return false
 	}
 	w.seen = now

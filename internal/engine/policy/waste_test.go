@@ -76,3 +76,24 @@ func TestAThreadThatWasLongLateIsSoonFoundToBeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatLongFailedToFlushIsSoonFoundToBeBack(t *testing.T) {
+	var p Policy
+	var stopped time.Duration
+	now := time.Unix(1e9, 0)
+	back := now.Add(time.Hour)
+	for plan := (Plan{}); plan.Action != Save; now = now.Add(time.Second) {
+		c := p.Begin(Request{Routine: true})
+		for plan = c.Next(now, Outcome{}); plan.Action != Save && plan.Action != Finish; {
+			o := Outcome{Err: plan.Err}
+			if plan.Action == Attempt && now.Before(back) {
+				o = Outcome{Err: obstacle.SlowFlush, Paused: plan.FlushLimit, Flush: &Flush{Late: true}}
+			}
+			now, stopped = now.Add(plan.Delay+o.Paused), stopped+o.Paused
+			plan = c.Next(now, o)
+		}
+	}
+	if now.Sub(back) > 3*checkpointTime || stopped > time.Hour/40 {
+		t.Errorf("it was stopped for %v, and saved %v after the disk's return", stopped, now.Sub(back))
+	}
+}
