@@ -21,6 +21,8 @@ const (
 	spillDepth = 2
 	// A stage leaves one part in leaveShare of what the others have left, so that a small one always finds room.
 	leaveShare = 8
+	// No cut waits for the memory of a stage whose changes are not committed after stalledAfter.
+	stalledAfter = 10 * time.Second
 	// Up to slightUse bytes are taken without a look at the host's memory, and a look is good for lookLife.
 	slightUse, lookLife = 64 << 20, 250 * time.Millisecond
 )
@@ -40,6 +42,7 @@ type Budget struct {
 	mu       sync.Mutex
 	used     int64
 	promised int64         // to stages that have yet to take it
+	stalled  int64         // of used, by stages whose pages have long waited for their commit
 	freed    chan struct{} // if not nil, it is closed when room is next given back
 	spare    int64         // what the host could spare, with the budget's own blocks, at the time looked
 	looked   time.Time
@@ -85,13 +88,13 @@ func (b *Budget) room(want int64) (free, idle int64) {
 }
 
 // promise sets aside want more bytes for a stage that holds so many, or all that it could ever get.
-// If other stages are in the way, it returns a channel that says when to try again.
+// If other stages are in the way, and not stalled, it returns a channel that says when to try again.
 func (b *Budget) promise(want, held int64) (got int64, again <-chan struct{}) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	free := b.freeLocked(want)
 	b.lastHot = time.Now()
-	others := b.used + b.promised - held
+	others := b.used + b.promised - held - b.stalled
 	if got = min(want, share(free, held)); got < want && others > (free+others)/leaveShare {
 		if b.freed == nil {
 			b.freed = make(chan struct{})
@@ -101,6 +104,14 @@ func (b *Budget) promise(want, held int64) (got int64, again <-chan struct{}) {
 	got = got / blockSize * blockSize
 	b.promised += got
 	return got, nil
+}
+
+// stall counts bytes that will not soon be given back or, with a negative number, takes that back.
+func (b *Budget) stall(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stalled += bytes
+	b.wakeLocked()
 }
 
 // forgo gives back bytes that were promised.

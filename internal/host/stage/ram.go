@@ -1,6 +1,10 @@
 package stage
 
-import "github.com/stet-run/stet/internal/base/page"
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
 
 // ram hands out pages from blocks outside the Go heap, where garbage would double their cost.
 type ram struct {
@@ -9,6 +13,9 @@ type ram struct {
 	reserve  [][]byte // for a pause
 	free     []int
 	promised int64
+	// stalled is its part in the budget's, which stalling sets when it fires. That may be nil.
+	stalled  int64
+	stalling *time.Timer
 }
 
 func (r *ram) size() int64   { return int64(len(r.blocks)+len(r.reserve)) * blockSize }
@@ -59,7 +66,18 @@ func (r *ram) forgo() {
 	}
 }
 
+func (r *ram) unstall() {
+	if r.stalling != nil {
+		r.stalling.Stop()
+	}
+	if r.stalled > 0 {
+		r.budget.stall(-r.stalled)
+	}
+	r.stalled, r.stalling = 0, nil
+}
+
 func (r *ram) empty() {
+	r.unstall()
 	r.forgo()
 	r.budget.give(r.blocks...)
 	r.budget.give(r.reserve...)

@@ -17,6 +17,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -74,6 +75,7 @@ func (s *Stage) promise(bytes int64) (again <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ram.forgo()
+	s.ram.unstall()
 	if held := s.ram.size(); held < bytes && !s.closed {
 		s.ram.promised, again = s.ram.budget.promise(bytes-held, held)
 	}
@@ -442,7 +444,23 @@ func (s *Stage) Changes(live []string) []page.Change {
 		}
 	}
 	s.disk.cache.clear()
+	s.watchCommitLocked()
 	return changes
+}
+
+// watchCommitLocked tells the budget if no commit follows soon.
+func (s *Stage) watchCommitLocked() {
+	s.ram.unstall()
+	var timer *time.Timer
+	timer = time.AfterFunc(stalledAfter, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.ram.stalling == timer {
+			s.ram.stalled = s.ram.size()
+			s.ram.budget.stall(s.ram.stalled)
+		}
+	})
+	s.ram.stalling = timer
 }
 
 type reader struct {

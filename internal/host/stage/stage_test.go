@@ -391,3 +391,26 @@ func BenchmarkReadBack(b *testing.B) {
 		}
 	}
 }
+
+func TestNoCutWaitsForTheMemoryOfAnUploadThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(16 * blockSize)
+		hung, other := open(t, budget), open(t, budget)
+		wait := func() time.Duration {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			began := time.Now()
+			other.AwaitRoom(ctx, 10*blockSize)()
+			return time.Since(began)
+		}
+		for range 2 {
+			fill(t, hung, "a", 10)
+			hung.Changes([]string{"a"})
+			early := wait()
+			if time.Sleep(time.Minute); early == 0 || wait() != 0 {
+				t.Errorf("a cut waits %v at first, and %v after a minute", early, wait())
+			}
+			hung.Committed()
+		}
+	})
+}
