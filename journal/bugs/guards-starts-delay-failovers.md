@@ -18,7 +18,9 @@ A tenant that is alone has all the usual places, in the order of coming, as befo
 
 **Cost.** Up to twice as many restores at once, while tenants compete. A leader of 3e6ac60 names no tenant, and its workers then behave as before.
 
-**Left.** The restores still share the link to the store. Four tenants with slow restores can together take the reserve of a small worker; the next then has the first place that comes free.
+**Left.** The restores still share the link to the store.
+
+**More tenants than the reserve.** Four with slow restores could together take all of a small worker's, and any fixed reserve has such a number. Now a tenant with no place gets one more once none has been taken for 5 s. So the excess is one for each tenant at most, and grows only while nothing moves. `TestSlowStartsOfAnyNumberOfTenantsHoldUpAnotherOnlyBriefly` fails without it.
 
 **Failovers apart.** A tenant's failover still waited behind its own starts. To put failovers first in the queue would still wait for a slow restore to end, so they have a second set of places, shared by the same rules.
 The leader marks a `Start` whose head names an ended lease, and a standby's `Prepare` is always one. That doubles the most restores at once, while both kinds are there. A leader of 235eed42 marks no `Start`.

@@ -136,3 +136,19 @@ func TestEveryRestoreGetsAPlaceAndLeavesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowStartsOfAnyNumberOfTenantsHoldUpAnotherOnlyBriefly(t *testing.T) {
+	c := newCrowd()
+	for _, tenant := range []string{"a", "b", "c", "d", "e"} {
+		c.ask(Start, tenant, 100)
+	}
+	c.begun = nil // Those never end.
+	c.ask(Start, "f", 100)
+	c.ask(Start, "g", 100)
+	for turn, want := range []int{0, 1, 2, 2} {
+		if c.begun = append(c.begun, c.Ready(time.Duration(turn)*5*time.Second).Steps...); len(c.begun) != want {
+			t.Fatalf("%d more have begun after %d s", len(c.begun), 5*turn)
+		}
+	}
+	c.expect(t, map[string]int{"f": 1, "g": 1})
+}
