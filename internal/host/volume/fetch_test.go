@@ -106,7 +106,7 @@ func TestASmallReadThatTheLoadOvertakesGetsItsBlocks(t *testing.T) {
 				if f.done.Swap(true) {
 					t.Fatal("it asks again for a block that is loaded")
 				}
-				f.putLast(want, 0)
+				check(t, f.putLast(want, 0))
 				return afterwards(o, put)
 			})
 			if check(t, f.read(got, 0)); !bytes.Equal(got, want) {
