@@ -23,6 +23,7 @@ With 200,000 files and a local base, opening the volume took 405 ms in place of 
 **What failed.** `e2fsck` moved a file's time from 2350 to 1941, taking it for a fault of old kernels. It is now told to leave that alone.
 
 **What is left.** A kernel thread that gets no processor through two flushes, between marking an inode free and clearing its bit, could leak that inode unnoticed.
+That loses nothing: with such a bit set by hand, a restored volume makes and removes files and is cut without an error (`TestAFreedInodeWhoseBitIsStillSetHarmsNothing`). It has one inode fewer.
 
 **Tests.** `TestACutHasWhatChangesBetweenItsFlushAndItsMark` and `TestADamagedBaseIsRepaired` fail without the loop and the repair. `TestASoundBaseIsNotReadWhole` keeps other restores lazy.
 Both cases pass: 8 of 8 and 57 of 57 generations. So did the 8 generations of a run of the first case on the released binary, restored by this one.

@@ -38,3 +38,12 @@ I also ran the watch in an emulated guest of 600 MiB: on Linux 6.12 with version
 A host's shortage can thus cost several actors their unsaved work, where it used to end one for good. No score applies within a group alone.
 
 **Held.** About 50 kills at four actors' own limits, under cgroup v1, went through checkpoints every 0.3 s, a stopped worker, three restarts of it, nine moves and a suspension. None was taken for the host's.
+
+## No score serves both shortages
+
+The kernel ranks a process by its size plus `oom_score_adj` thousandths of the memory that has run out: the group's limit L, or the host's M.
+For a small command to go before a program of size P in the group, its score must be higher by 1000 P/L. On the host that same difference is worth P M/L. With a program at half of 4 GiB on a host of 128, that is 64 GiB, which no actor has.
+The score belongs to the process and not to a group, so this holds for any values, and for any arrangement of cgroups.
+
+What is left is to change the scores as a shortage nears. But a worker already sheds actors when it sees one coming, so the killer meets only the sudden ones. And the score is state that a program reads and a cut saves. Neither that nor a killer of Stet's own was built.
+The present choice costs reported rollbacks in a host's shortage. The other ends a session for good whenever a command's pool is too large.

@@ -25,9 +25,21 @@ It runs after the pause, and only if the pages, counted once for each process, p
 
 Those are single runs on a busy machine. In a move's last cut a trial adds to the blackout, if the family has changed since the round before.
 
-**What is left.** The trial reads the frames just after the pause, so it misses a family that gives up its pages in that moment. The restore goes by content, which can only find more in common, but its bounded search may take another path. A family that is refused stays unsaved while it lasts; the manual lists it.
+**What is left.** The restore goes by content, which can only find more in common, but its bounded search may take another path. A family that is refused stays unsaved while it lasts; the manual lists it.
 
 **Tests.** `TestForksWithJoinedBuffersAndManyMappingsAreRestored` was the known test. `TestACutWhoseRestoreWouldNotFitIsRefused` gets an acknowledgment without the trial. `TestForksThatShareManyTimesTheLimitAreSaved` guards the ordinary pool.
 
 **A weakened test is exact again.** `TestBuffersThatMovedBetweenManyForksStayShared` allowed 8 MiB, for pages of stacks that are equal by chance. It now also counts the frames behind the buffers of all four programs, to the page, and takes in `TestEachVersionOfABufferIsRestoredOnce`.
 Choosing the buffers by their mappings' sizes was out by two pages, so it goes by their content. The count showed five copies that I had not expected: one page lies in the mapping of every version.
+
+## A family that ends just after the pause
+
+**Found by** a model that read this entry. `TestAFamilyThatEndsJustAfterThePauseLeavesACutThatFits` showed it: the cut was acknowledged, and its restore was killed for memory.
+
+**Cause.** The trial reads the frames after the pause. Pages that had gone all read as zero, and so as shared.
+
+**Fix.** Each such page now counts as unshared. If the family then does not fit, the cut is taken again, and holds the family as it has become. A plan that had to guess is not remembered.
+
+**Cost.** A pool that shares over twice its limit, and loses much of that in the instant after a pause, is paused once more.
+
+**Left.** If the very next trial misses pages too, it guesses as before. Otherwise a large program that forks for each task would never be saved. So a family that does not fit, and is replaced after every pause, can still pass: `TestKnownAFamilyThatKeepsEndingPassesUnweighed`.

@@ -84,3 +84,8 @@ A disk whose very first slow write takes over 30 s is still taken for hung. Its 
 A freeze of 22 s with the worker's log on that disk lost nothing. Nor did one of 24 s under a move to it. Forty actors, thawed at 32 s, all ran elsewhere within 12 s more. A worker that crashed during a freeze had its actors failed over as at a death.
 
 **The invariant** is as strict as a deposal allows. Only the model's `Depose` sets the mark, any `hand` clears it, the owner must stay the same lease, and a takeover from a live instance still trips it.
+
+## Sixty seconds without a count (open)
+
+On btrfs, or with `iostats` off, a hung disk costs its actors 90 s, and 70 s if it had crawled: `TestKnownAHungDiskWithoutACountIsFoundLate`.
+A build with 20 s of grace and 40 s for one write meets the minute. It takes the sound disk of `TestADiskThatCrawlsIsNotTakenForHung` for hung, and an expulsion loses work where a wait loses only time. Until a write ends, the two disks give the worker the same readings. It was not kept.

@@ -55,3 +55,17 @@ func AfterListing(t *testing.T, f func()) {
 	afterListing = f
 	t.Cleanup(func() { afterListing = old })
 }
+
+// BeforeWeighing has a test that is not parallel run f between a pause and the trial of its family's restore.
+func BeforeWeighing(t *testing.T, f func()) {
+	old := beforeWeighing
+	beforeWeighing = func(*frameSource) { f() }
+	t.Cleanup(func() { beforeWeighing = old })
+}
+
+// AsIfPagesHadGoneBefore has each trial of a test that is not parallel run as after one that has missed pages.
+func AsIfPagesHadGoneBefore(t *testing.T) {
+	old := beforeWeighing
+	beforeWeighing = func(f *frameSource) { old(f); f.goneAreShared = true }
+	t.Cleanup(func() { beforeWeighing = old })
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -169,6 +171,17 @@ func TestACutWhoseRestoreWouldNotFitIsRefused(t *testing.T) {
 	out.Send("-1\n")
 	out.Expect("right\nsmall\n")
 	a.Move()
+	expectNoKills(t, a)
+}
+
+func TestAFamilyThatEndsJustAfterThePauseLeavesACutThatFits(t *testing.T) {
+	a, out := startWasteful(t, 272<<20, "mixes", "32", "60000")
+	memory.BeforeWeighing(t, sync.OnceFunc(func() {
+		out.Send("-1\n")
+		out.Expect("right\nsmall\n")
+	}))
+	a.Cut()
+	a.Failover()
 	expectNoKills(t, a)
 }
 

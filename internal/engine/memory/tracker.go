@@ -90,6 +90,8 @@ type Tracker struct {
 	// room is from the pause of the last cut, and fits the last shape that TryRebuild has passed.
 	room cgroup.Resident
 	fits uint64
+	// fleeting says that pages had gone by the time of the last TryRebuild.
+	fleeting bool
 
 	attempts
 }

@@ -20,7 +20,8 @@ import (
 
 // TryRebuild refuses the cut that has just been finished if its restore would not fit. It may change the order of lineage.
 func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Lineage) error {
-	frames := &frameSource{spaces: map[string]*space{}}
+	frames := &frameSource{spaces: map[string]*space{}, goneAreShared: t.fleeting}
+	defer func() { t.fleeting = frames.changed.Load() }()
 	for _, s := range t.spaces {
 		frames.spaces[s.name] = s
 	}
@@ -34,15 +35,18 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Line
 	if err != nil || shape == t.fits {
 		return err
 	}
+	beforeWeighing(frames)
 	trial := *state
 	trial.Spaces = append([]AddressSpace(nil), state.Spaces...)
 	b, err := t.planWithin(ctx, limit, &trial, Site{Source: frames}, lineage, nil)
 	if err != nil {
 		return err
 	}
-	switch {
-	case b.waste < cow.WorthArranging || unshared-b.spared <= most:
-		t.fits = shape
+	switch known := frames.goneAreShared || !frames.changed.Load(); {
+	case known && b.waste < cow.WorthArranging || unshared-b.spared <= most:
+		if !frames.goneAreShared || !frames.changed.Load() {
+			t.fits = shape
+		}
 		return nil
 	case frames.changed.Load():
 		return fmt.Errorf("a family of forks has changed while it was weighed: %w", obstacle.Busy)
@@ -50,6 +54,9 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Line
 		return tracee.Unsupported("forks whose pages cannot be shared again: a restore would take over twice the memory limit")
 	}
 }
+
+// beforeWeighing is for tests.
+var beforeWeighing = func(*frameSource) {}
 
 // unsharedSize returns the bytes of private pages, counted once for each address space that has them.
 func unsharedSize(state *State, src page.Source) (size uint64) {
@@ -94,7 +101,10 @@ func shapeOf(state *State, forks []cow.Fork) uint64 {
 // of its page frame, so two are equal if they are shared.
 type frameSource struct {
 	spaces  map[string]*space
-	changed atomic.Bool // A page had gone.
+	changed atomic.Bool   // A page had gone.
+	gone    atomic.Uint64 // Numbers those.
+	// goneAreShared makes such pages equal. Otherwise each is its own, and a pool of short tasks would never be saved.
+	goneAreShared bool
 }
 
 func (f *frameSource) Space(name string) page.Space {
@@ -122,7 +132,9 @@ func (s frameSpace) Load(ctx context.Context, want page.Ranges, put func([]byte,
 			for clear(batch[max(n, 0):]); len(batch) > 0; batch, addr = batch[entrySize:], addr+page.Size {
 				entry := binary.LittleEndian.Uint64(batch) & (presentOrSwapped | entryFrame)
 				if entry&presentOrSwapped == 0 {
-					s.source.changed.Store(true)
+					if s.source.changed.Store(true); !s.source.goneAreShared {
+						entry = s.source.gone.Add(1)
+					}
 				}
 				binary.LittleEndian.PutUint64(content, entry)
 				if err := put(content, addr); err != nil {

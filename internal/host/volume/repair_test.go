@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -377,4 +378,21 @@ func TestLostBlocksThatNobodyReadsFailNoVolume(t *testing.T) {
 	if check(t, <-done, v.Err()); !bytes.Equal(got, content[1024*page.Size:][:page.Size]) {
 		t.Error("the read has other bytes")
 	}
+}
+
+// A cut can find the kernel between marking an inode free and clearing its bit.
+func TestAFreedInodeWhoseBitIsStillSetHarmsNothing(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	ino := strings.TrimSpace(shell(t, v.Path(), "echo a >gone; stat -c %i gone; sync gone; rm gone"))
+	im.commit(t, v)
+	check(t, e2fsprogs(t.Context(), "seti <"+ino+">\n", "debugfs", "-w", "-f", "-", im.Path))
+	if im.Blocks = (page.Ranges{{End: smallSize}}); fsck(t.Context(), im.Path) == nil {
+		t.Fatal("no inode has leaked")
+	}
+	v = openVolume(t, im.config(t))
+	if got := shell(t, v.Path(), "for i in $(seq 300); do echo $i >$i; done; rm $(seq 2 300); cat *"); strings.TrimSpace(got) != "1" {
+		t.Errorf("its files hold %q", got)
+	}
+	im.commit(t, v)
 }
