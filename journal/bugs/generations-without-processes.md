@@ -19,6 +19,7 @@ So a plain `restart` after a rollback runs the program that was brought back, an
 **Cost.** Each commit writes the earlier commands again while their generations are kept. Beyond 1 MiB of them, a restart with another is refused. Generations from before this change have the actor's last command.
 
 **Tests.** `TestEachGenerationKeepsItsCommand` and `TestAHeadHoldsOnlySoManyCommands`. The tester's script passes on a local cluster.
+A second tester found that an undone restart with an earlier command took that one's generations along (`TestAnUndoneRestartLeavesEachGenerationItsCommand`).
 
 ## An undone restart made its cut younger
 

@@ -46,6 +46,23 @@ func TestEachGenerationKeepsItsCommand(t *testing.T) {
 	}
 }
 
+func TestAnUndoneRestartLeavesEachGenerationItsCommand(t *testing.T) {
+	t.Parallel()
+	c := newClusterWith(t, nil, 1, 1)
+	c.run("a", "")
+	first := must(c.Checkpoint(c.ctx, "a", "first"))(t)
+	must(c.Restart(c.ctx, "a", "second"))(t)
+	table := c.nodes["w1"].host.repo.Heads
+	h := must(table.Get(c.ctx, must(c.Suspend(c.ctx, "a"))(t).Id))(t)
+	c.kill("c1")
+	h.RollbackID = 1
+	tried := must(table.Restart(c.ctx, h, spec.Restart{Args: []string{"agent"}}))(t)
+	undone := must(table.UndoRestart(c.ctx, tried))(t)
+	for generation, want := range map[uint64]string{first: "agent", h.Generation: "second", tried.Generation: "second", undone.Generation: "second"} {
+		equal(t, undone.CommandOf(generation)[0], want)
+	}
+}
+
 func TestAHeadHoldsOnlySoManyCommands(t *testing.T) {
 	t.Parallel()
 	c := newClusterWith(t, nil, 1, 1)

@@ -34,7 +34,10 @@ func (h Head) CommandOf(generation uint64) []string {
 // CheckCommand returns an error unless the head has room for args beside the commands that it has.
 func (h Head) CheckCommand(args []string) error {
 	size := 0
-	for _, c := range h.commandsBut(args) {
+	for _, c := range h.Commands {
+		if slices.Equal(c.Args, args) {
+			return nil
+		}
 		for _, arg := range c.Args {
 			size += len(arg) + 1
 		}
@@ -45,22 +48,21 @@ func (h Head) CheckCommand(args []string) error {
 	return nil
 }
 
-func (h Head) commandsBut(args []string) []Command {
-	return slices.DeleteFunc(slices.Clone(h.Commands), func(c Command) bool { return slices.Equal(c.Args, args) })
-}
-
-// setCommand gives the actor another command from its next generation on.
-func (h *Head) setCommand(args []string) {
-	if slices.Equal(args, h.Spec.Args) {
-		return
-	}
-	last := Command{Args: h.Spec.Args}
+// setCommand gives the actor a command from a generation on. The earlier ones keep theirs.
+func (h *Head) setCommand(args []string, from uint64) {
+	var others []Command
 	for _, k := range h.Kept {
-		if slices.Equal(h.CommandOf(k.Generation), last.Args) {
-			last.Generations = append(last.Generations, k.Generation)
+		own := h.CommandOf(k.Generation)
+		if k.Generation >= from || slices.Equal(own, args) {
+			continue
 		}
+		i := slices.IndexFunc(others, func(c Command) bool { return slices.Equal(c.Args, own) })
+		if i < 0 {
+			i, others = len(others), append(others, Command{Args: own})
+		}
+		others[i].Generations = append(others[i].Generations, k.Generation)
 	}
-	h.Commands, h.Spec.Args = append(h.commandsBut(args), last), args
+	h.Commands, h.Spec.Args = others, args
 }
 
 // dropCommands forgets those whose generations are no longer kept.

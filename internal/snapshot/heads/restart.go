@@ -78,7 +78,7 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 		if trial.Restarts++; r.Rests {
 			trial.Rests, trial.Rest = true, r.Rest
 		}
-		h.setCommand(r.Args)
+		h.setCommand(r.Args, h.NextGeneration())
 		target.Afresh, target.Final = true, false
 		return target, &trial, nil
 	})
@@ -116,7 +116,8 @@ func (h *Head) endTrial() *Trial {
 	for i := range tried {
 		tried[i].Undone = true
 	}
-	h.Spec.Args, h.Commands, h.Trial = trial.Args, h.commandsBut(trial.Args), nil
+	h.Trial = nil
+	h.setCommand(trial.Args, h.Generation+1-uint64(trial.Restarts))
 	return trial
 }
 

@@ -40,7 +40,7 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 		target, err := h.restorable(generation)
 		if err == nil {
 			h.leave()
-			h.setCommand(h.CommandOf(target.Generation))
+			h.setCommand(h.CommandOf(target.Generation), h.NextGeneration())
 		}
 		return target, nil, err
 	})
