@@ -31,6 +31,25 @@ func (p *pausedActor) Update(_ context.Context, req *connect.Request[v1.UpdateRe
 }
 
 func TestRequestsThatWakeASandboxTogetherKeepItsTimeout(t *testing.T) {
+	const timeout = 2 * defaultTimeout
+	var actor pausedActor
+	actor.now.Store(&v1.Actor{
+		Name: "a", State: string(placement.StateSuspended), Expires: timestamppb.Now(),
+		Spec: &v1.Spec{SuspendAtExpiry: true, Lifetime: &durationpb.Duration{Seconds: timeout}, Labels: map[string]string{wakesLabel: flag(true)}},
+	})
+	user := serving(t, &actor)
+	for range 2 {
+		found := actor.now.Load()
+		b := sandbox{tenant: user, actor: found}
+		err := b.wake(t.Context(), true)
+		if now := actor.now.Load(); now == found || now.Spec.Lifetime.Seconds != timeout {
+			t.Fatalf("the lifetime of %v was not stored again as it was: %v", now.Spec.Lifetime.AsDuration(), err)
+		}
+	}
+}
+
+// serving returns a tenant whose calls go to actor.
+func serving(t *testing.T, actor api.StetServiceHandler) tenant {
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
@@ -39,28 +58,38 @@ func TestRequestsThatWakeASandboxTogetherKeepItsTimeout(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const timeout = 2 * defaultTimeout
-	var actor pausedActor
-	actor.now.Store(&v1.Actor{
-		Name: "a", State: string(placement.StateSuspended), Expires: timestamppb.Now(),
-		Spec: &v1.Spec{SuspendAtExpiry: true, Lifetime: &durationpb.Duration{Seconds: timeout}, Labels: map[string]string{wakesLabel: flag(true)}},
-	})
-	_, handler := api.NewStetServiceHandler(&actor)
+	_, handler := api.NewStetServiceHandler(actor)
 	controller := httptest.NewUnstartedServer(handler)
 	controller.TLS, controller.EnableHTTP2 = identity.PublicTLS(), true
 	controller.StartTLS()
-	defer controller.Close()
+	t.Cleanup(controller.Close)
 	server, err := New(Config{Identity: identity, Address: controller.Listener.Addr().String()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer server.Close()
-	for range 2 {
-		found := actor.now.Load()
-		b := sandbox{tenant: tenant{Server: server}, actor: found}
-		err := b.wake(t.Context(), true)
-		if now := actor.now.Load(); now == found || now.Spec.Lifetime.Seconds != timeout {
-			t.Fatalf("the lifetime of %v was not stored again as it was: %v", now.Spec.Lifetime.AsDuration(), err)
-		}
+	t.Cleanup(server.Close)
+	return tenant{Server: server}
+}
+
+// An expiringActor is paused at its timeout, just after it was seen to run.
+type expiringActor struct {
+	pausedActor
+	resumed atomic.Bool
+}
+
+func (e *expiringActor) Resume(_ context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	e.resumed.Store(req.Msg.UnlessKept)
+	return connect.NewResponse(&v1.ResumeResponse{Actor: e.now.Load()}), nil
+}
+
+func TestAUseInTheLastSecondOutlastsThePauseAtTheTimeout(t *testing.T) {
+	var actor expiringActor
+	actor.now.Store(&v1.Actor{
+		Name: "a", State: string(placement.StateRunning), Expires: timestamppb.Now(),
+		Spec: &v1.Spec{SuspendAtExpiry: true, Lifetime: &durationpb.Duration{Seconds: 1}, Labels: map[string]string{wakesLabel: flag(true)}},
+	})
+	b := sandbox{tenant: serving(t, &actor), actor: actor.now.Load()}
+	if err := b.wake(t.Context(), true); err != nil || !actor.resumed.Load() || b.actor.Spec.Lifetime.Seconds != defaultTimeout {
+		t.Errorf("it has the lifetime %v, and was resumed: %v, %v", b.actor.Spec.Lifetime, actor.resumed.Load(), err)
 	}
 }
