@@ -74,14 +74,16 @@ func movedFiles(held []fds.Held, before sandbox.Devices, inTmpfs map[string]shme
 // leastPage divides the size of a database at rest.
 const leastPage = 512
 
-// isSQLite tells a database by its beginning, or in its first transaction by its journal.
+// isSQLite tells a database by its beginning, or by its journal if it is encrypted or in its first transaction.
 func isSQLite(sb *sandbox.Sandbox, h fds.Held, handle *os.File, size int64) bool {
 	const magic = "SQLite format 3\x00"
-	if h.Locked {
-		if journal, err := sb.Open(h.Path+"-journal", unix.O_PATH|unix.O_NOFOLLOW); err == nil {
-			journal.Close()
-			return true
-		}
+	beside := func(suffix string) bool {
+		journal, err := sb.Open(h.Path+suffix, unix.O_PATH|unix.O_NOFOLLOW)
+		journal.Close()
+		return err == nil
+	}
+	if h.Locked && (beside("-journal") || beside("-wal")) {
+		return true
 	}
 	if size == 0 || size%leastPage != 0 && !h.Writable {
 		return false

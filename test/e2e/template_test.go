@@ -168,3 +168,24 @@ func TestATemplatesCopyAndItsBackupBeginWithTheirOwnLog(t *testing.T) {
 		}
 	}
 }
+
+// The database begins with random bytes at the fork, as SQLCipher's does. Another process writes them, since a close would end the locks.
+func TestAnEncryptedDatabaseInWALModeIsForked(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--", "python3", "-uc", `
+import os, signal, sqlite3
+def connect(): return sqlite3.connect("db", timeout=0, isolation_level=None)
+db = connect(); db.executescript("pragma journal_mode=wal; create table rows(x); begin immediate")
+os.system("head -c16 db >head; head -c16 /dev/urandom 1<>db")
+os.mkfifo("go"); print("ready"); open("go").read()
+os.system("cat head 1<>db")
+try: said = connect().execute("insert into rows values (1)")
+except sqlite3.Error as e: said = e
+print(said, file=open("found", "w")); signal.pause()`)
+	awaitOutput(c, "ready")
+	c.Run("fork", "a", "b")
+	if got := c.Run("exec", "b", "--", "sh", "-c", "mkfifo found; : >go; cat found"); got != "database is locked\n" {
+		t.Errorf("a second writer got %q", got)
+	}
+}
