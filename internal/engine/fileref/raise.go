@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/xattr"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
@@ -161,8 +162,7 @@ func (o *Opener) furnish(g Ghost, handle int) error {
 	}
 	s.Add("set times", unix.SYS_UTIMENSAT, unix.AT_FDCWD, link, script.Struct([2]unix.Timespec{g.Atime, g.Mtime}), 0)
 	s.Add("close", unix.SYS_CLOSE, lent[0])
-	_, err = s.Run(o.init)
-	return err
+	return xattr.KeepCapabilities(handle, func() error { _, err := s.Run(o.init); return err })
 }
 
 func (o *Opener) fill(g Ghost, handle int) error {

@@ -73,5 +73,5 @@ func TestLostRights(t *testing.T) {
 
 func TestFiles(t *testing.T) {
 	run(t, "files", "replaced_mount", "holes", "reserved", "linkable", "replaced", "watched", "linked_socket", "listed_socket", "zombies_mounts",
-		"deep_mount", "places")
+		"deep_mount", "places", "privileged")
 }

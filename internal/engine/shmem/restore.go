@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/xattr"
 )
 
 // Objects are the restored objects of a State, kept alive until the actor's processes hold them.
@@ -88,7 +89,8 @@ func (o *Objects) create(init *tracee.Process, object *Object) (fd int, m *mirro
 	}
 	o.handles = append(o.handles, handle)
 	var st unix.Stat_t
-	if err := errors.Join(unix.Fstat(handle, &st), unix.Ftruncate(own, int64(object.Size))); err != nil {
+	truncate := func() error { return unix.Ftruncate(own, int64(object.Size)) }
+	if err := errors.Join(unix.Fstat(handle, &st), xattr.KeepCapabilities(handle, truncate)); err != nil {
 		return 0, nil, err
 	}
 	m = newMirror(object.Space)
@@ -264,7 +266,8 @@ func (o *Objects) Finish() error {
 
 func (o *Objects) finishFile(object *Object, id ID) error {
 	host, link := o.tracker.sandbox.HostID(), selfLink(o.handles[id-1])
-	if err := errors.Join(unix.Chown(link, host+int(object.UID), host+int(object.GID)), unix.Chmod(link, object.Mode)); err != nil {
+	chown := func() error { return unix.Chown(link, host+int(object.UID), host+int(object.GID)) }
+	if err := errors.Join(xattr.KeepCapabilities(o.handles[id-1], chown), unix.Chmod(link, object.Mode)); err != nil {
 		return fmt.Errorf("set owner and mode: %w", err)
 	}
 	if object.Memfd != nil {

@@ -23,7 +23,7 @@ type Attribute struct {
 	Value []byte
 }
 
-// Read returns the attributes that an actor's programs define themselves, and its ACLs. O_PATH will do.
+// Read returns the attributes that an actor's programs define themselves, its ACLs and its capabilities. O_PATH will do.
 func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 	const largest = 64 << 10 // of a value, and of the list
 	if n, err := unix.Listxattr(selfLink(fd), nil); n == 0 || errors.Is(err, unix.ENOTSUP) {
@@ -35,7 +35,7 @@ func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 		return nil, fmt.Errorf("list extended attributes: %w", err)
 	}
 	for name := range strings.SplitSeq(string(buf[:n]), "\x00") {
-		if !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, aclPrefix) {
+		if !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, aclPrefix) && name != capabilities {
 			continue
 		}
 		if n, err = unix.Getxattr(selfLink(fd), name, buf); err != nil {
@@ -44,6 +44,10 @@ func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 		x := Attribute{Name: cbor.ByteString(name), Value: append([]byte(nil), buf[:n]...)}
 		if x.isACL() {
 			x.Value = moveIDs(x.Value, sb.HostID(), 0)
+		} else if name == capabilities {
+			if x.Name, x.Value = savedCapabilities, moveRoot(x.Value, sb.HostID(), 0); x.Value == nil {
+				continue
+			}
 		}
 		all = append(all, x)
 	}
@@ -53,7 +57,11 @@ func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 // Write gives the attributes to a file.
 func (all List) Write(sb *sandbox.Sandbox, fd int) error {
 	for _, x := range all {
-		if x.isACL() {
+		if x.Name == savedCapabilities || x.Name == capabilities {
+			if x.Name, x.Value = capabilities, moveRoot(x.Value, 0, sb.HostID()); x.Value == nil {
+				return errors.New("a file's capabilities are for a root outside its actor")
+			}
+		} else if x.isACL() {
 			x.Value = moveIDs(x.Value, 0, sb.HostID())
 		}
 		if err := unix.Setxattr(selfLink(fd), string(x.Name), x.Value, 0); err != nil && (!x.isACL() || !errors.Is(err, unix.ENOTSUP)) {

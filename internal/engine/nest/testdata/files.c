@@ -1,6 +1,7 @@
 // Files of a sandbox that have no name, another name, or more than their bytes.
 #include <sys/inotify.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include "sandbox.h"
 
@@ -171,6 +172,21 @@ static void places(void) {
 	}
 }
 
+// A write takes these from a file.
+static void privileged(void) {
+	struct vfs_cap_data capabilities = {VFS_CAP_REVISION_2, {{1 << CAP_KILL}}}, got;
+	struct stat st;
+	enter_tmpfs(NULL);
+	int files[] = {create("small"), memfd_create("small", 0), create("large"), memfd_create("large", 0)};
+	for (int i = 0; i < 4; i++) {
+		for (int n = 0; n < 4; n++) CHECK(write(files[i], memset(bytes, 1, sizeof bytes), i < 2 ? 1 : sizeof bytes) > 0);
+		CHECK(!fchmod(files[i], 06755) && !fsetxattr(files[i], "security.capability", &capabilities, sizeof capabilities, 0));
+	}
+	restore_twice();
+	for (int i = 0; i < 4; i++) CHECK(!fstat(files[i], &st) && (st.st_mode & 07777) == 06755);
+	for (int i = 0; i < 4; i++) CHECK(fgetxattr(files[i], "security.capability", &got, sizeof got) == sizeof got && !memcmp(&got, &capabilities, sizeof got));
+}
+
 static void zombies_mounts(void) {
 	enter(0, CLONE_NEWNS | CLONE_NEWPID);
 	descend();
@@ -207,6 +223,6 @@ int main(int argc, char **argv) {
 	return run_named((struct test[]){
 		{"replaced_mount", replaced_mount}, {"holes", holes}, {"reserved", reserved}, {"linkable", linkable}, {"replaced", replaced},
 		{"watched", watched}, {"linked_socket", linked_socket}, {"listed_socket", listed_socket}, {"zombies_mounts", zombies_mounts},
-		{"deep_mount", deep_mount}, {"places", places},
+		{"deep_mount", deep_mount}, {"places", places}, {"privileged", privileged},
 	}, argv);
 }

@@ -1,0 +1,41 @@
+package xattr
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// A file's capabilities end with the id of the root that they are for. Releases that would not translate that
+// pass over savedCapabilities, as an ACL that no file system has.
+const capabilities, savedCapabilities = "security.capability", aclPrefix + "capabilities"
+
+// capabilitiesSize is that of a struct vfs_ns_cap_data.
+const capabilitiesSize = 24
+
+// moveRoot returns them for a sandbox whose first id is to in place of from, or nil if their root is not the sandbox's.
+func moveRoot(value []byte, from, to int) []byte {
+	const rootAt = capabilitiesSize - 4
+	if len(value) != capabilitiesSize {
+		return nil
+	}
+	root := binary.LittleEndian.Uint32(value[rootAt:]) - uint32(from)
+	if root >= sandbox.IDs {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint32(slices.Clone(value[:rootAt]), root+uint32(to))
+}
+
+// KeepCapabilities makes a change that takes those from the file, such as a chown or a truncation, and gives them back.
+func KeepCapabilities(fd int, change func() error) error {
+	value := make([]byte, capabilitiesSize)
+	n, err := unix.Getxattr(selfLink(fd), capabilities, value)
+	if err != nil { // It has none.
+		return change()
+	}
+	return errors.Join(change(), unix.Setxattr(selfLink(fd), capabilities, value[:n], 0))
+}
