@@ -24,4 +24,4 @@ Both cases pass; the worker grew by 8 MiB.
 
 **Attempt to break it.** A second look read the bounds and the shares against the unpacking, and found no way past them. Both cases pass again.
 
-A third look, at the places for unpacking, found no way past them either. With over eight tenants whose images each take over 10 minutes, they end each other's imports in turn.
+A third look, at the places for unpacking, found no way past them either. With over eight tenants whose images each take over 10 minutes, they ended each other's imports in turn. A tenant that has had to give way now ends none with its next, and may so wait for up to an hour. In `TestSlowImportsDoNotEndEachOtherInTurn` none of twelve tenants is left out.

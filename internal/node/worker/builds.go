@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,7 +35,11 @@ type builders struct {
 }
 
 // tenantBuilders are one tenant's claims on those.
-type tenantBuilders struct{ all, first slots }
+type tenantBuilders struct {
+	all, first slots
+	// ousted says that its last build had to give way. Its next then ends none, or slow ones would end each other for ever.
+	ousted *atomic.Bool
+}
 
 type build struct {
 	began time.Time
@@ -46,7 +51,7 @@ func newBuilders() *builders {
 }
 
 func newTenantBuilders() tenantBuilders {
-	return tenantBuilders{make(slots, tenantBuilds), make(slots, 1)}
+	return tenantBuilders{make(slots, tenantBuilds), make(slots, 1), new(atomic.Bool)}
 }
 
 // take waits for a place, which the caller has until done. End is called with errTurnOver if it must give way.
@@ -77,7 +82,7 @@ func (b *builders) take(ctx context.Context, own tenantBuilders, end context.Can
 	if !take(own.all, nil) || !take(own.first, b.seconds) {
 		return nil, ctx.Err()
 	}
-	if slices.Contains(held, own.first) {
+	if slices.Contains(held, own.first) && !own.ousted.Load() {
 		waiting, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
@@ -89,7 +94,8 @@ func (b *builders) take(ctx context.Context, own tenantBuilders, end context.Can
 	if !take(b.all, nil) {
 		return nil, ctx.Err()
 	}
-	mine := &build{time.Now(), end}
+	own.ousted.Store(false)
+	mine := &build{time.Now(), func(cause error) { own.ousted.Store(true); end(cause) }}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running = append(b.running, mine)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 func TestOneTenantsImportsHoldUpNoOthers(t *testing.T) {
@@ -94,4 +97,33 @@ func TestImportsTogetherLeaveTheActorsTheirDisk(t *testing.T) {
 	if written(); second(100) != nil || second(101) == nil {
 		t.Error("the room is not what the worker can spare")
 	}
+}
+
+func TestSlowImportsDoNotEndEachOtherInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newImportShares(nil)
+		succeeds := func(tenant string) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), importTimeout)
+			defer cancel()
+			turn, end := context.WithCancelCause(ctx)
+			done, err := s.build(turn, tenant, end)
+			if err != nil {
+				return false
+			}
+			defer done()
+			return timers.Sleep(turn, 2*buildTurn) == nil
+		}
+		var tenants sync.WaitGroup
+		for i := range allBuilds + 4 {
+			tenants.Go(func() {
+				for range 3 {
+					if succeeds(fmt.Sprint(i)) {
+						return
+					}
+				}
+				t.Errorf("tenant %d has failed three times", i)
+			})
+		}
+		tenants.Wait()
+	})
 }
