@@ -63,6 +63,7 @@ Each way with faulting also gives nothing on a host that lacks it, and `XGETBV` 
 
 **2. An actor stays on its kind.** Placement searches again among the actor's own kind if its first choice has another, so a fleet of one kind pays nothing. Followers prefer that kind too.
 A strict rule would fill the last old workers to the brim during a replacement, and move their actors again and again. So a worker over 80%, or next in line, holds nobody. No operator's command is needed for the step up: a failover must not wait for one.
+A model that read the manual objected that Stet so strands actors unasked. The 80% now hold only for moves. A failover or resumption stays on its kind until that would strain the worker, and a relief, which had no preference at all, looks there first (`TestOnlyADrainOrAFullWorkerTakesAnActorToARicherProcessor`).
 
 **3. The needs rise only if the actor has run.** They must rise then: a `sleep` that a shell starts there has chosen AVX-512's string functions. For "has not run" I weighed these.
 

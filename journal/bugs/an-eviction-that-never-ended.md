@@ -37,3 +37,7 @@ That was not enough at first. A worker *keeps* an instance that is ending across
 `TestAnInstanceWhoseEndHangsIsReplacedWithoutItsWorker` fails without either change.
 
 A worker that cannot reach the store is still waited for. It could open no other lease, so all its actors would pay for one.
+
+**An attempt at that** expelled the actor after 30 s all the same. In the simulator it ran again 36 s after it broke, and so did the worker's three sound actors, each from before the outage: a wait had become three losses. It was taken out.
+Only the lease's end silences an instance without its worker's help, and a lease covers all of a worker's actors.
+The case is narrower than it was listed. A worker that reaches any other has the store through that, and the actor is then replaced in 45 s (`TestAnEndThatHangsOnAWorkerWithADetourIsNotWaitedFor`).

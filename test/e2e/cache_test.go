@@ -23,6 +23,22 @@ func TestAnActorThatHasOutgrownEveryWorkerIsResumed(t *testing.T) {
 	c.Run("resume", "a")
 }
 
+func TestAWorkerIsEmptiedForAnActorThatHasOutgrownAll(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	for _, worker := range []string{"worker-1", "worker-2"} {
+		configure(t, c, worker, "memory: 256MiB")
+		c.Run("run", "--name", "on-"+worker, "--node", worker, "--", "sleep", "infinity")
+	}
+	c.Run("run", "--name", "a", "--", "python3", "-c", "import time; held = b'stet' * (70 << 20); open('ready', 'w'); time.sleep(1e6)")
+	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-e", "ready"); return err })
+	c.Run("suspend", "a")
+	for _, worker := range []string{"worker-1", "worker-2"} { // One may have made way already.
+		c.Eventually(func() error { _, err := c.Try("move", "on-"+worker, "--to", worker); return err })
+	}
+	c.Eventually(func() error { _, err := c.Try("resume", "a"); return err })
+}
+
 func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
 	t.Parallel()
 	c := startWithMemory(t, "512MiB")

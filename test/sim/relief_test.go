@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
 )
 
 // resize gives actors other sizes.
@@ -81,6 +83,31 @@ func TestActorsThatStayHotAreSpreadOnce(t *testing.T) {
 		s.Run(time.Minute)
 		if checkSettled(t, s, 1); epochs(s)-before != c.moves || s.Failovers > 0 {
 			t.Errorf("%s: %d moves", name, epochs(s)-before)
+		}
+	}
+}
+
+func TestAWorkerIsEmptiedForAnActorThatHasOutgrownAll(t *testing.T) {
+	for name, c := range map[string]struct {
+		workers int
+		runs    bool
+	}{"the others fit elsewhere": {3, true}, "they do not": {1, false}} {
+		s := saved(1, c.workers, 12)
+		resize(s, map[string]int64{"a0": 2 * s.Workers[0].Memory})
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") })
+		s.Run(time.Minute)
+		for _, w := range s.Workers {
+			w.Machine = 3 * w.Memory
+			s.Create("on-"+w.Name, w.Name)
+		}
+		s.Run(time.Minute)
+		before := epochs(s)
+		s.Do(func(sc *placement.Scheduler) { sc.Resume("a0") })
+		if s.Run(time.Minute); len(s.Running("a0")) == 1 != c.runs {
+			t.Errorf("%s: it runs on %v", name, s.Running("a0"))
+		}
+		if s.Run(time.Hour); s.Failovers > 0 || len(s.Violations) > 0 || epochs(s)-before > 6 {
+			t.Errorf("%s: %d new instances, %d failovers and %v", name, epochs(s)-before, s.Failovers, s.Violations)
 		}
 	}
 }

@@ -107,6 +107,18 @@ func TestAnInstanceWhoseEndHangsIsReplacedWithoutItsWorker(t *testing.T) {
 	}
 }
 
+func TestAnEndThatHangsOnAWorkerWithADetourIsNotWaitedFor(t *testing.T) {
+	s := saved(1, 3, 12)
+	s.Detours = true
+	w := s.Workers[0]
+	id := w.Actors()[0]
+	w.EndsHungUntil, w.StoreCutUntil = s.now+time.Hour, s.now+time.Hour
+	w.Break(id)
+	if s.Run(time.Minute); away(s, []string{id}, w) == 0 || s.Failovers > 1 || len(s.Violations) > 0 {
+		t.Errorf("%s runs on %v, after %d failovers and %v", id, s.Running(id), s.Failovers, s.Violations)
+	}
+}
+
 func TestAWorkerWithoutTheStoreIsDrainedThroughItsPeers(t *testing.T) {
 	for seed := range *seeds / 5 {
 		s := saved(seed, 3, 24)

@@ -34,6 +34,8 @@ type Worker struct {
 	Vague bool
 	// Fault is any other reason that it gives for having no actors.
 	Fault string
+	// Machine, if set, is the memory that its only actor may have.
+	Machine int64
 	// Slow is what its link adds to each rebuild. If it Crawls, or goes Unsaved, it says so of all its instances.
 	Slow            time.Duration
 	Crawls, Unsaved bool
@@ -123,6 +125,9 @@ func (w *Worker) capacity() placement.Capacity {
 }
 
 func (w *Worker) room() int64 {
+	if len(w.instances) == 0 {
+		return max(w.Memory, w.Machine)
+	}
 	if w.sim.Size == nil {
 		return w.Memory - int64(len(w.instances))*ActorMemory
 	}

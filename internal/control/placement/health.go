@@ -55,7 +55,7 @@ func (s *Scheduler) diagnose(n *node) {
 	} else if !n.sick && s.admit(&s.sick, n, func(o *node) bool { return !o.sick || o.vacant() }) {
 		n.sick, n.sickAt = true, s.now
 	}
-	if n.sick {
+	if s.tendClearing(n); n.sick {
 		s.touchNode(n)
 	}
 }
@@ -71,10 +71,12 @@ func (s *Scheduler) touchNode(n *node) {
 }
 
 // sheds reports whether a worker wants any of its actors moved.
-func (n *node) sheds() bool { return n.draining() || n.sick || n.shunned }
+func (n *node) sheds() bool { return n.draining() || n.sick || n.cleared || n.shunned }
 
 // shedding reports whether an actor should be moved off its worker.
-func (n *node) shedding(a *actor) bool { return n.draining() || n.sick || n.shunned && a.hiddenOn(n) }
+func (n *node) shedding(a *actor) bool {
+	return n.draining() || n.sick || n.cleared || n.shunned && a.hiddenOn(n)
+}
 
 // expels reports whether a worker's actors are to be taken from it without its help.
 func (s *Scheduler) expels(n *node) bool {

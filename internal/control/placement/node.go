@@ -60,6 +60,9 @@ type node struct {
 	forwardedAt time.Duration
 	// hidden says that no gateway reaches it, and shunned that its published actors should leave for that.
 	hidden, shunned bool
+	// cleared says that it is being emptied for a large actor, which it next may be at clearableAt.
+	cleared     bool
+	clearableAt time.Duration
 	// graceEnds, if not 0, is until when its last restart has taken, or may take by its announcement.
 	graceEnds time.Duration
 	// sick says that its actors should leave for its Fault, since sickAt.

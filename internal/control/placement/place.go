@@ -154,7 +154,7 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	if count := n.clashes(need.slots); count > 0 {
 		cost += clashCost + 10*float64(count)
 	}
-	if n.Next {
+	if n.Next || n.cleared && !need.outsize {
 		cost += lastChoice
 	}
 	// The longer ago it failed there, the sooner it may try again.
@@ -172,7 +172,7 @@ func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 	if best := s.cheapest(need, func(*node) bool { return true }); best != nil {
 		return best, nil
 	}
-	if !need.fresh && !need.outsize && !slices.ContainsFunc(s.nodeList, func(n *node) bool { return len(n.tenures) > 0 && n.capacity() >= need.memory }) {
+	if !need.outsize && s.outgrown(need) {
 		need.outsize = true
 		return s.placeAnywhere(need)
 	}

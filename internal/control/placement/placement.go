@@ -133,6 +133,7 @@ type Scheduler struct {
 	hidden []string
 	// Only a share of the workers may be judged sick, have rivals for their starts, or be relieved of actors at once.
 	sick, lagging, relieved ration
+	clearing                clearing
 	// coverDebt is when all the silences that got standbys will have been forgiven.
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.

@@ -4,7 +4,7 @@ package placement
 // So it stays on its own kind while that has room. See journal/processor-kinds.md.
 
 const (
-	// crowded is the share of its memory or processors beyond which a worker no longer keeps actors
+	// crowded is the share of its memory or processors beyond which a worker no longer keeps moving actors
 	// on its kind. Otherwise a fleet that is being replaced would fill its last old workers to the brim.
 	crowded = 0.8
 	// lastChoice is the least cost of a worker that is doubtful or about to be drained.
@@ -33,6 +33,10 @@ func (s *Scheduler) processorOf(features string) string {
 	return s.processor(features)
 }
 
+// crowdedBy is strict only for a move. Nobody has asked for a failover or a wake-up, so those change kind only to spare a worker strain.
 func (n *node) crowdedBy(need need) bool {
+	if need.not == nil {
+		return n.spare() < need.memory || n.cpu > float64(n.CPUs)*(100-ample)/100
+	}
 	return float64(n.Memory-n.MemoryFree+n.incomingMemory+need.memory) > crowded*float64(n.Memory) || n.cpu > crowded*float64(n.CPUs)
 }

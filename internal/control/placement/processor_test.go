@@ -72,3 +72,20 @@ func TestARunningActorNeedsOnlyWhatItsWorkerReports(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADrainOrAFullWorkerTakesAnActorToARicherProcessor(t *testing.T) {
+	for free, want := range map[int64]string{10: olderCPU, 5: newerCPU} {
+		s := mixedFleet()
+		a, from, peer := s.actors["a"], s.nodes["w0"], s.nodes["w1"]
+		from.MemoryFree, peer.MemoryFree = 0, peer.Memory*free/100
+		a.head = &Head{Needs: olderCPU}
+		if n, err := s.place(a.need()); err != nil || n.Processor != want {
+			t.Errorf("with %d%% free, a failover goes to %q: %v", free, n.Processor, err)
+		}
+		s.locate(a, from.current)
+		a.Phase, from.strain = Running, shortOfMemory
+		if _, n := s.findRelief(from); n == nil || n.Processor != want {
+			t.Errorf("with %d%% free, a relief does not go to %q", free, want)
+		}
+	}
+}

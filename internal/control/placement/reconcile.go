@@ -159,6 +159,7 @@ func (s *Scheduler) steer(a *actor) {
 		switch to, err := s.place(s.needToMove(a)); {
 		case err != nil:
 			s.stall(a, err.Error())
+			s.clearFor(a)
 		case to.busy():
 			// Its other actors are looked at again at the node's next handover or renewal.
 			n.restUntil = s.now + drainRest*time.Duration(min(to.incoming/to.arrivals(), 10))
@@ -184,6 +185,7 @@ func (s *Scheduler) rescue(a *actor) {
 }
 
 func (s *Scheduler) handOver(a *actor, to *node) {
+	s.claimCleared(a, to)
 	s.leave(a, a.at.node)
 	s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: a.at, target: to.current})
 }
@@ -244,8 +246,10 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		} else if err != nil {
 			s.stall(a, err.Error())
 			a.head = h // A stale one is found out when it is used.
+			s.clearFor(a)
 			return
 		}
+		s.claimCleared(a, to)
 		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, Unrun: unrun, worker: to.current, target: to.current})
 	}
 }

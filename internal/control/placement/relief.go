@@ -96,13 +96,16 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 		if need.memory > largest {
 			continue
 		}
-		to := s.cheapest(need, func(to *node) bool {
+		relieves := func(to *node) bool {
 			hot := to.hot + to.incomingHot + 1
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
-			return to.freeAfter(to.incomingMemory+need.memory, ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && s.now >= to.slowUntil &&
+			return to.freeAfter(to.incomingMemory+need.memory, ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
 				to.clashes(need.slots) == 0 && (n.strain != tooHot || hot < n.hot && to.Processor == n.Processor)
-		})
-		if to != nil {
+		}
+		if to := s.cheapest(need, relieves); to != nil {
+			if to.Processor != n.Processor {
+				to = cmp.Or(s.cheapest(need, func(to *node) bool { return to.Processor == n.Processor && relieves(to) }), to)
+			}
 			return a, to
 		}
 		largest = need.memory / 2
