@@ -19,7 +19,7 @@ It then followed a checkpoint and a failover from the architecture's diagrams in
 | Security | What a worker's bundle cannot do holds only on Stet's own store, which the table did not say. | Said. |
 | Troubleshooting | "Running actors are not affected" is false if the controllers and the store are both away. | It links to promise 8. |
 
-**Not explained:** one `stet rm` of a small fork took 34 s. The leader logged `kill ... took=34.05s`, and the worker nothing until `instance ended`. In a second run of the tutorial the same step took 0.37 s.
+**Not explained:** one `stet rm` of a small fork took 34 s. The leader logged `kill ... took=34.05s`, and the worker nothing until `instance ended`. In a second run of the tutorial the same step took 0.37 s. Later, 120 such removals at a load of about 130 took 1.3 s at most.
 
 ## Runs that the manual no longer names
 

@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
 // A stock program under strace keeps two users' ids, and has no right to set them again.
@@ -91,4 +92,16 @@ func TestKnownProcLocksListsTheHostsOFDLocks(t *testing.T) {
 	if strings.Contains(enginetest.New(t).Run("cat", "/proc/locks", "/proc/locks", "/proc/locks"), "123456789") { // One reading can skip a line.
 		t.Error("an actor sees the range of a lock on the host")
 	}
+}
+
+// The new sandbox's network stands in for a host without IPv6.
+func TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6(t *testing.T) {
+	a := enginetest.New(t)
+	a.Start("python3", "-uc", `import socket; s = socket.create_server(("::1", 0), family=socket.AF_INET6); c = socket.create_connection(s.getsockname()[:2]); input("ready\n")`).Expect("ready\n")
+	a.Cut()
+	a.Reboot()
+	if err := nscall.InNamespace(a.Sandbox, "net", func() error { return os.WriteFile("/proc/sys/net/ipv6/conf/lo/disable_ipv6", []byte("1"), 0) }); err != nil {
+		t.Skip(err)
+	}
+	must(t, a.Tree.Restore(t.Context(), a.Last.State, a.Store))
 }

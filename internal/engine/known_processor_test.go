@@ -21,3 +21,14 @@ func TestKnownAnActorThatHasRunOnARicherProcessorCannotGoBack(t *testing.T) {
 		t.Errorf("its first processor lacks %q", missing)
 	}
 }
+
+// The stack has room for the frame of a processor without AVX-512, which this one must have.
+func TestKnownALeastSignalStackOverflowsOnARicherProcessor(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("testdata/known.c", "least_stack")
+	out.Expect("ready\n")
+	a.Hold()
+	comeFromPoorerCPU(a)
+	out.Send("\n")
+	out.Succeed()
+}

@@ -10,3 +10,4 @@ The second binds only a worker without `CAP_SYS_RESOURCE`. The third binds only 
 **Test.** `TestARestoreRaisesOnlyTheSettingsThatAreTooLowForIt` fails without it. It uses files in place of the settings, as the test machine is shared. So the failure itself was never shown on a real host.
 
 **Left.** Yama's stricter modes and a kernel without IPv6 are an operator's choice, which a restore should not undo. An actor with a debugger, or with such a socket, needs a host that allows it.
+`TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6` shows the second.

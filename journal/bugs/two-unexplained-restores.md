@@ -32,3 +32,7 @@ Timed in 160 restores of those 20 seeds at a load of 100, all of which passed:
 | First lap after a restore | 159 ms | 565 ms | 906 ms |
 
 A lap has seven such mounts, and each may wait 4 s for a starved holder. So the lock could account for half of that minute. The timeout prints the threads if it comes again.
+
+## Another attempt to reproduce them
+
+On five cores of a machine at a load of about 130, `TestState/relay` passed 150 runs. So did 20 new seeds each of bubblewrap and of the random calls, in which no program got `SIGSEGV`.
