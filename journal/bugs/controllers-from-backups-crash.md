@@ -1,17 +1,28 @@
-# Controllers from backups crash
+# Controllers from backups crashed, or were left without a quorum
 
-**Open:** `controllers-from-backups-crash.sh`.
+**Found** by a model, when `test/clustertest` ended once with Raft's "need non-empty snapshot". The same story crashed real controllers three times of three.
 
-**Found** when `test/clustertest` ended once with Raft's "need non-empty snapshot". The stack names no test. `TestTwoControllersFromBackupsCostNoActorAnything` is the one that fits, and the same story crashed real controllers three times of three.
+**Cause.** Two members that have forgotten entries can elect one of them. The third then answers with a committed index beyond that leader's log.
+If the third led first, both were found outdated, and no quorum was left to take them in. The same held for two empty disks.
 
-**Cause.** Two members that have forgotten entries can elect one of them. The third then answers with a committed index beyond that leader's log. If the third leads first, both are found outdated, and no quorum is left to take them in.
+**Fix** (`index/dispute.go`). Each controller follows its etcd's write-ahead log, and tells its peers of it.
 
-**Weighed, and not built.**
-
-| Way | Trouble |
+| A controller finds | It |
 |---|---|
-| Drop such a message | Etcd has no hook between its transport and Raft. |
-| Know a copy by its files' birth times, as the store does | A disk's snapshot keeps those. |
-| A controller refuses peers' streams, and gives up its index, if most logs end before its committed index | It needs each log's end before etcd starts, and outdated members that may found a new index. This is the one to try. |
+| That most logs lack an entry which some member has committed, or that the caller has committed another history | Refuses Raft's new streams and posts |
+| While it has no leader, that its own committed entry is such a one, or that most members have another history or no log | Gives up its log, and ends with an error |
+| That it has no log, and that most others have none and no other answers with one | Founds a new index with them. Outdated ones did not count before. |
 
-**The usual test** now starts the second only once the first is outdated or has caught up, so it no longer covers that election. Its assertions are the same.
+The index's serial then has the leader rebuild what is lacking from the store, as before. A controller that Raft finds outdated only after it was ready now ends too; it used to hang.
+
+| Not chosen | Why |
+|---|---|
+| Drop the one message | Etcd has no hook between its transport and Raft. |
+| Know a copy by its files' birth times | A disk's snapshot keeps those. |
+| Count an empty disk as a log that lacks the entry | One lost disk beside a member that only lags would cost a sound index. |
+
+**Cost.** A new stream of Raft waits for one round of questions, which takes 1 s beside a peer that neither answers nor refuses.
+Two controllers that start without their volumes now cost the index what only it has, such as creation times, where they used to wait for an operator.
+Controllers of version 5 tell nothing, so the rules need most to be upgraded. A third that returns within the others' very first election can still crash one, whose restart then goes by these rules.
+
+**Tests.** `TestTheControllersOutliveTheDisksOfMostByThemselves` has four stories on real processes, and `TestATailFollowsEtcdsLog` the reading. `TestTwoControllersFromBackupsCostNoActorAnything` starts both at once again.

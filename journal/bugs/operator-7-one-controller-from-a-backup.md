@@ -19,6 +19,6 @@
 **Attempt to break it,** by an independent tester. Seven restores of one controller, the leader among them, each ended with a working cluster after one or two starts.
 When both followers are put back within moments, while the leader still remembers them, both count as outdated and no quorum is left to take them in. The log says to empty all directories, as for two lost disks.
 
-**That is defined behaviour.** Two members that have forgotten their promises are no quorum, as with two lost disks. To let the third found a cluster by itself would forget what only those two had agreed on, so that is left to the operator. Another independent tester followed the log's advice once: the cluster was ready 6 s later, and both actors had kept their state and epoch.
+**That was taken for defined behaviour,** and [is now fixed](controllers-from-backups-crash.md). Two members that have forgotten their promises are no quorum, as with two lost disks. To let the third found a cluster by itself would forget what only those two had agreed on, so that is left to the operator. Another independent tester followed the log's advice once: the cluster was ready 6 s later, and both actors had kept their state and epoch.
 The actor that was asked had answered without a leader too. No quorum was left in 5 of 6 runs. `TestTwoControllersFromBackupsCostNoActorAnything` holds what is promised either way.
 It does not go on to empty the directories: I tried that, and the new members kept changing their leader, probably because the outdated servers cannot be stopped within one process.

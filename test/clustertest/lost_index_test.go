@@ -80,7 +80,7 @@ func TestARunWaitsForAnUnreadHead(t *testing.T) {
 	check(t, free())
 }
 
-// If both are back before the leader has missed them, both learn that they are outdated, and no quorum is left to take them in.
+// An outdated etcd ends only with its process, so what the controllers do next is tested in package cli.
 func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
@@ -106,17 +106,7 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	for _, name := range followers {
 		check(t, os.CopyFS(filepath.Join(c.nodes[name].dir, "etcd"), os.DirFS(filepath.Join(backups, name))))
 	}
-	c.start(followers[0])
-	api := c.plainClient(c.controllers[followers[0][1]-'1'], true)
-	c.eventually("the first is outdated, or has caught up", func() bool { // Together they could elect one of them, which is a known issue.
-		if _, err := os.Stat(filepath.Join(c.nodes[followers[0]].dir, "etcd", "outdated")); err == nil {
-			return true
-		}
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		return errOf(api.Update(ctx, connect.NewRequest(&v1.UpdateRequest{Name: "w1-0", Labels: map[string]string{"a": "b"}}))) == nil
-	})
-	c.start(followers[1])
+	c.start(followers...)
 	time.Sleep(2 * lease.TTL)
 	equal(t, c.get(url+"/count"), "1")
 	equal(t, c.nodes["w1"].host.Deadline(id) > fence.Now(), true)

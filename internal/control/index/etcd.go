@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 )
@@ -48,6 +51,28 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 	if err != nil {
 		return nil, err
 	}
+	l, err := db.listenForPeers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	db.forgetTail()
+	paths := http.NewServeMux()
+	paths.HandleFunc(logPath, db.serveLog)
+	var ofEtcd atomic.Pointer[http.Handler]
+	paths.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if h := ofEtcd.Load(); h != nil {
+			(*h).ServeHTTP(w, r)
+		} else {
+			http.Error(w, "etcd has not started", http.StatusServiceUnavailable)
+		}
+	})
+	// Etcd's own server would know nothing of revocations.
+	peers := rpc.NewServer(context.WithoutCancel(ctx), db.config.Identity.ServerTLS(pki.Controller), rpc.Vet(db.config.Identity, paths))
+	group.Go(func() error {
+		defer context.AfterFunc(ctx, func() { peers.Close() })()
+		defer l.Close()
+		return rpc.ServeOn(peers, l)
+	})
 	if err := db.admit(ctx, config); err != nil {
 		return nil, err
 	}
@@ -59,55 +84,59 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 		return nil, err
 	}
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
-	l, err := db.listenForPeers(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("start etcd: %w", err)
-	}
+	_, _ = db.tail.Load().account(0) // The first reading is the long one. A new member has nothing to read.
 	e, err := embed.StartEtcd(config)
 	if err != nil {
-		l.Close()
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	// Etcd's own server would know nothing of revocations.
-	peers := rpc.NewServer(context.WithoutCancel(ctx), db.config.Identity.ServerTLS(pki.Controller), rpc.Vet(db.config.Identity, etcdhttp.NewPeerHandler(logger, e.Server)))
-	group.Go(func() error {
-		defer context.AfterFunc(ctx, func() { peers.Close() })()
-		defer l.Close()
-		return rpc.ServeOn(peers, l)
-	})
+	ofEtcd.Store(new(db.unlessDisputed(e.Server, etcdhttp.NewPeerHandler(logger, e.Server))))
+	go func() {
+		if db.awaitStranded(ctx, e.Server) == nil {
+			chans.Signal(outdated.found)
+		}
+	}()
 	stop := func() {
 		logging.Level.SetLevel(zap.FatalLevel) // Etcd reports its own closing as an error.
-		e.Server.HardStop()                    // Close alone waits seconds for peers that may be stopping too.
-		e.Close()
-	}
-	stopped := errors.New("etcd has stopped: see the log above")
-	select {
-	case <-e.Server.ReadyNotify():
-	case <-outdated.found:
-		go stop() // It waits for Raft, which may never go on.
-		return nil, cmp.Or(db.leaveMark(outdatedMark), ErrOutdated)
-	case <-e.Server.StopNotify():
-		if stop(); len(outdated.found) > 0 {
-			return nil, cmp.Or(db.leaveMark(outdatedMark), ErrOutdated)
+		closed := make(chan struct{})
+		go func() {
+			e.Server.HardStop() // Close alone waits seconds for peers that may be stopping too.
+			e.Close()
+			close(closed)
+		}()
+		select {
+		case <-closed:
+		case <-outdated.stuck:
 		}
-		return nil, stopped
-	case <-ctx.Done():
-		stop()
-		return nil, ctx.Err()
 	}
-	if err := db.leaveMark(joinedMark); err != nil {
+	// await returns nil once ready is closed, and otherwise why etcd cannot go on.
+	await := func(ready <-chan struct{}) error {
+		select {
+		case <-ready:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-outdated.found:
+		case <-e.Server.StopNotify():
+			if len(outdated.found) == 0 {
+				return errors.New("etcd has stopped: see the log above")
+			}
+		}
+		return cmp.Or(db.leaveMark(outdatedMark), ErrOutdated)
+	}
+	if err = await(e.Server.ReadyNotify()); err == nil {
+		err = db.leaveMark(joinedMark)
+	}
+	if err != nil {
 		stop()
 		return nil, err
 	}
 	db.etcd, db.raft = v3client.New(e.Server), e.Server
 	group.Go(func() error { db.maintainEtcd(ctx); return nil })
 	group.Go(func() error {
-		select {
-		case <-e.Server.StopNotify():
-			return stopped
-		case <-ctx.Done():
-			return nil
+		if err := await(nil); ctx.Err() == nil {
+			return err
 		}
+		return nil
 	})
 	return func() { db.etcd.Close(); stop() }, nil
 }

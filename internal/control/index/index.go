@@ -2,7 +2,7 @@
 //
 // The index is a cache of the heads in the store, beside what users have wished for. A [DB] runs or reaches etcd, and
 // [DB.Campaign] gives the winner of each election a [Writer], whose writes fail once another has won.
-// A [Serial] finds out an index that has been put back from a backup. Its lock is the only one.
+// A [Serial] finds out an index that has been put back from a backup. No lock is taken under another.
 package index
 
 import (
@@ -56,6 +56,8 @@ type DB struct {
 	etcd  *clientv3.Client
 	// raft is the embedded etcd, or nil.
 	raft *etcdserver.EtcdServer
+	// tail follows the log of the embedded etcd.
+	tail atomic.Pointer[logTail]
 	// following says that another controller is known to lead, and full that the user's etcd has no room for new actors.
 	following, full atomic.Bool
 	calendar        calendar
@@ -76,5 +78,5 @@ func (db *DB) Ready() error {
 	if db.ready.Load() {
 		return nil
 	}
-	return rpc.Errorf(connect.CodeUnavailable, "%s waits for a quorum: start most of the controllers or, if most have lost their data, empty the directories of all", db.config.Name)
+	return rpc.Errorf(connect.CodeUnavailable, "%s waits for a quorum: start most of the controllers, on empty directories if theirs are lost", db.config.Name)
 }

@@ -2,10 +2,8 @@ package index
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -13,16 +11,23 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/stet-run/stet/internal/base/chans"
 )
 
-// ErrOutdated ends a controller whose directory has been put back to an earlier state. Its next start joins as a new member.
-var ErrOutdated = errors.New("this controller's directory is older than the others remember it: start it again, and it joins them anew")
+// ErrOutdated ends a controller whose directory has been put back to an earlier state, or most of whose peers' have. Its next start joins as a new member.
+var ErrOutdated = errors.New("this controller's directory does not fit the others', as after a backup was put back: start it again, and it joins them anew")
 
 // An outdatedWatch learns from etcd's log that this member has forgotten what it had acknowledged, or has been replaced.
 // Etcd has no other way to tell: it panics at the first, and stops at the second.
-type outdatedWatch struct{ found chan struct{} }
+type outdatedWatch struct {
+	// found is signalled at either, and stuck once Raft has been stopped for good.
+	found, stuck chan struct{}
+}
 
-func newOutdatedWatch() outdatedWatch { return outdatedWatch{make(chan struct{}, 1)} }
+func newOutdatedWatch() outdatedWatch {
+	return outdatedWatch{make(chan struct{}, 1), make(chan struct{}, 1)}
+}
 
 func isForgetful(e zapcore.Entry) bool { return strings.HasPrefix(e.Message, "tocommit(") }
 
@@ -30,10 +35,7 @@ func (w outdatedWatch) options() []zap.Option {
 	silent := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), zap.WarnLevel)
 	watching := zapcore.RegisterHooks(silent, func(e zapcore.Entry) error {
 		if isForgetful(e) || e.Message == "data-dir used by this member must be removed" {
-			select {
-			case w.found <- struct{}{}:
-			default:
-			}
+			chans.Signal(w.found)
 		}
 		return nil
 	})
@@ -41,8 +43,9 @@ func (w outdatedWatch) options() []zap.Option {
 }
 
 // OnWrite stops Raft for good in place of that panic.
-func (outdatedWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
+func (w outdatedWatch) OnWrite(e *zapcore.CheckedEntry, _ []zapcore.Field) {
 	if isForgetful(e.Entry) {
+		chans.Signal(w.stuck)
 		select {}
 	}
 	panic(e.Message)
@@ -67,17 +70,8 @@ func (db *DB) superseded(ctx context.Context) bool {
 
 // awaitedBy reports whether the etcd at a peer address has seen most members start, and not this one.
 func (db *DB) awaitedBy(ctx context.Context, address string) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/members", nil)
-	if err != nil {
-		return false
-	}
-	resp, err := db.config.Client.Do(req)
-	if err != nil {
-		return false
-	}
-	defer resp.Body.Close()
 	var members []membership.Member
-	if json.NewDecoder(resp.Body).Decode(&members) != nil {
+	if !db.askPeer(ctx, "https://"+address+"/members", &members) {
 		return false
 	}
 	all := len(members)

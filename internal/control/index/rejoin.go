@@ -25,7 +25,7 @@ import (
 )
 
 // Empty files beside etcd's data. The first says that the others have agreed to that log's beginning, the second that it has been part of a quorum,
-// and the third that it has proved to be an earlier copy.
+// and the third that it has been given up, as an earlier copy or because most of the others' are.
 const admittedMark, joinedMark, outdatedMark = "admitted", "joined", "outdated"
 
 func (db *DB) hasMark(name string) bool {
@@ -45,6 +45,15 @@ func (db *DB) leaveMark(name string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
+func (db *DB) walDir() string { return datadir.ToWALDir(filepath.Join(db.config.Dir, "etcd")) }
+
+// hasLog reports whether this controller has a log with which it may vote.
+func (db *DB) hasLog() bool {
+	return !db.hasMark(outdatedMark) && wal.Exist(db.walDir()) && (db.hasMark(admittedMark) || db.hasMark(joinedMark))
+}
+
+func (db *DB) forgetTail() { db.tail.Store(&logTail{dir: db.walDir()}) }
+
 // admit returns once this controller may start etcd. Raft allows no member to forget what it has promised, so one with
 // an empty or outdated disk waits until the others have made it a new member, or until most of them say that they are new too.
 func (db *DB) admit(ctx context.Context, config *embed.Config) error {
@@ -53,8 +62,7 @@ func (db *DB) admit(ctx context.Context, config *embed.Config) error {
 			return err
 		}
 	}
-	outdated := db.hasMark(outdatedMark)
-	if !outdated && wal.Exist(datadir.ToWALDir(config.Dir)) && (db.hasMark(admittedMark) || db.hasMark(joinedMark)) {
+	if db.hasLog() {
 		return nil
 	}
 	var members string
@@ -72,11 +80,12 @@ func (db *DB) admit(ctx context.Context, config *embed.Config) error {
 	if members != "" {
 		config.InitialCluster, config.ClusterState = members, embed.ClusterStateFlagExisting
 	}
-	if members != "" || outdated {
+	if members != "" || db.hasMark(outdatedMark) {
 		if err := os.RemoveAll(config.Dir); err != nil { // Any log there is that of the member which has been replaced.
 			return err
 		}
 	}
+	db.forgetTail()
 	return db.leaveMark(admittedMark)
 }
 
@@ -107,13 +116,13 @@ func (db *DB) askToRejoin(ctx context.Context, peerURL string) (members string, 
 	return "", unready
 }
 
-// isNew follows its name in the answer of a controller that has never been part of a quorum.
+// isNew follows its name in the answer of a controller that has never been part of a quorum, or has given up its log.
 const isNew = " is new itself"
 
 // Rejoin replaces the caller's member of etcd with a new one.
 func (db *DB) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
 	if err := db.Ready(); err != nil {
-		if !db.hasMark(joinedMark) {
+		if !db.hasMark(joinedMark) || db.hasMark(outdatedMark) {
 			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s%s", db.config.Name, isNew)
 		}
 		return nil, err
