@@ -92,7 +92,7 @@ It needs STET_DIR, and is safe to repeat.
 				if damage.Copies {
 					state = "have mostly copied or lost disks, as after a backup was put back"
 				} else if damage.Closed {
-					state = "are closed, as the controllers have seen them further on or a recovery has begun"
+					state = "are closed, as other nodes have seen them further on or a recovery has begun"
 				} else if damage.Stripes > 0 {
 					state = "are left with one copy, or have objects whose bytes are lost"
 				}

@@ -305,20 +305,23 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 	}
 }
 
-// The store's machines come back with their marks and anchors, so only the index can tell.
+// The store's machines come back with their marks and anchors, so only the index or the worker can tell.
 func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 	t.Parallel()
+	t.Run("with the worker's", func(t *testing.T) { putSnapshotsBack(t, "store-?", "worker-1/store-pulse") })
+	t.Run("with the controllers'", func(t *testing.T) { putSnapshotsBack(t, "store-? controller-?", "") })
+}
+
+// putSnapshotsBack takes patterns of what goes back in the nodes' directory, and of what is lost.
+func putSnapshotsBack(t *testing.T, back, gone string) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
-	inNodes := func(script string) {
-		if out, err := exec.Command("sh", "-ec", `cd "$0/nodes"; `+script, c.Dir).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
+	inNodes := func(script string) { inDir(t, c, "cd nodes; "+script, back, gone) }
 	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
 	addFile(c, "a", "first")
 	tenant := c.Tenant("revoked")
 	c.Run("down")
-	inNodes(`mkdir ../old; cp -a stet-anchors store-? ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
+	inNodes(`mkdir ../old; cp -a stet-anchors $1 ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
 	c.Up()
 	lost := addFile(c, "a", "second")
 	var tokens []struct{ ID string }
@@ -334,8 +337,16 @@ func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 		}
 		return nil
 	})
+	receipts := map[string]bool{}
+	c.Eventually(func() error {
+		receipt, err := os.ReadFile(filepath.Join(c.Dir, "nodes", "worker-1", "store-pulse"))
+		if receipts[string(receipt)] = true; len(receipts) < 2 {
+			return errors.Join(errors.New("the worker notes no new pulse"), err)
+		}
+		return nil
+	})
 	c.Run("down", "--no-save")
-	inNodes(`rm -r stet-anchors store-?; mv ../old/* .`)
+	inNodes(`rm -rf stet-anchors $1 $2; mv ../old/* .`)
 
 	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "stet node recover") {
 		t.Fatalf("up gives %v", err)

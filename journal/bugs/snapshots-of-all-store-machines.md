@@ -17,11 +17,26 @@ And a recovery of copies in the pulse's group reset it unread; that now covers a
 |---|---|
 | Use `control/serial` | It stands still while actors only commit, and a recovery could not reset it without letting old copies of etcd pass. |
 | Have the leader fence every head | Removed actors and revoked tokens would come back unasked, and the originals could no longer be put back. |
-| Have workers witness the store | One stolen worker could then close it. |
+| Have workers read the pulse, and close the store themselves | One stolen worker could then close it. |
 | Have a refuted node count itself a copy | Nodes that hear of it one after another each take the others for originals. |
 
 **Cost.** Two small swaps in the store and two writes to etcd each second, also in an idle cluster. A controller's first term also needs the pulse's group.
 
-**Left.** Nothing tells if the index has gone back too or is lost, if two disks of the pulse's group are lost as well, or if the snapshots are from the leader's last half second. A leader that has stayed up can act for about a second before the store closes. Other makers' stores have no pulse.
+**Left.** Nothing tells if two disks of the pulse's group are lost as well, or if the snapshots are from the leader's last half second. A leader that has stayed up can act for about a second before the store closes. Other makers' stores have no pulse.
 
 **Tests.** `TestAStoreThatHasGoneBackClosesForARecovery`, and on a cluster `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery`.
+
+## If the controllers have gone back too
+
+The index was the only witness, so the operator had to delete `mark`. Now each renewal gives the worker a *receipt* for the last pulse, signed with a secret that only controllers have. The worker keeps it on disk, and shows it to every leader.
+A leader that has gone back raises the pulse to the present at once, past every receipt. So it notes its long steps in the index, and a receipt from inside one is proof too. One from before a recovery proves nothing.
+
+A worker whose receipt is in doubt gets no new lease until the store has settled that. At first each leader signed with its own key, and the test saw an epoch used again; I had guessed at a lost swap.
+Then a revoked token came back, as the leader had read the old ones before the worker spoke. It now vouches for none.
+
+**Cost.** About 80 bytes each way in a renewal, and a small file that each worker replaces every 2 s.
+
+**Left.** Until a worker with a receipt reports, others can be given actors. A leader that dies between its first pulse and its next write to the index forgets that step.
+If every machine is from the snapshots or empty, each has the very bytes that a power cut at that time would have left it. The store must serve unattended after that, so no rule can close it; only deleting `mark` tells it.
+
+**Tests.** `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery` has a story for each witness alone. `TestAWitnessClosesOnlyAStoreThatHasNeverHadItsPulse` has the rule.

@@ -84,6 +84,19 @@ func TestARunWaitsForAnUnreadHead(t *testing.T) {
 func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1)
+	for _, name := range []string{"c1", "c2", "c3"} {
+		c.kill(name)
+		n, run := c.nodes[name], c.nodes[name].run
+		n.run = func(ctx context.Context) error { // As its unit does.
+			for {
+				if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
+					return err
+				}
+			}
+		}
+		c.start(name)
+	}
+	c.awaitReady()
 	_, leader := c.states()
 	followers := slices.DeleteFunc([]string{"c1", "c2", "c3"}, func(name string) bool { return name == leader })
 	backups := t.TempDir()
@@ -91,13 +104,6 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 		n := c.nodes[name]
 		c.kill(name)
 		check(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(filepath.Join(n.dir, "etcd"))))
-		run := n.run
-		n.run = func(ctx context.Context) error { // As its unit does.
-			if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
-				return err
-			}
-			return run(ctx)
-		}
 		c.start(name)
 		c.awaitReady()
 	}

@@ -230,7 +230,9 @@ type RenewRequest struct {
 	// The zone that it is in, if it has been given one.
 	Zone string `protobuf:"bytes,130,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The cordon that it keeps to. A leader that has lost its index takes that over.
-	Cordon        uint64 `protobuf:"varint,160,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	Cordon uint64 `protobuf:"varint,160,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	// The last that a leader has given it, also in an earlier run.
+	Pulse         string `protobuf:"bytes,170,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *RenewRequest) GetCordon() uint64 {
 	return 0
 }
 
+func (x *RenewRequest) GetPulse() string {
+	if x != nil {
+		return x.Pulse
+	}
+	return ""
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lease will never be extended again.
@@ -449,7 +458,9 @@ type RenewResponse struct {
 	// The leader takes reports that have `since`.
 	TakesChanges bool `protobuf:"varint,140,opt,name=takes_changes,json=takesChanges,proto3" json:"takes_changes,omitempty"`
 	// So many actors are failing over that routine work for the store should give way.
-	Storm         bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
+	Storm bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
+	// A signed note of how far the store has got, for the worker to keep. If it is empty, the worker keeps its last.
+	Pulse         string `protobuf:"bytes,170,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +570,13 @@ func (x *RenewResponse) GetStorm() bool {
 		return x.Storm
 	}
 	return false
+}
+
+func (x *RenewResponse) GetPulse() string {
+	if x != nil {
+		return x.Pulse
+	}
+	return ""
 }
 
 type ContestRequest struct {
@@ -3252,7 +3270,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xd5\x05\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xec\x05\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -3282,7 +3300,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"restarting\x18x \x01(\bR\n" +
 	"restarting\x12\x13\n" +
 	"\x04zone\x18\x82\x01 \x01(\tR\x04zone\x12\x17\n" +
-	"\x06cordon\x18\xa0\x01 \x01(\x04R\x06cordonJ\x04\b\x1f\x10 \"\xcc\x02\n" +
+	"\x06cordon\x18\xa0\x01 \x01(\x04R\x06cordon\x12\x15\n" +
+	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulseJ\x04\b\x1f\x10 \"\xe3\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
@@ -3295,7 +3314,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"present_ms\x18P \x01(\x03R\tpresentMs\x12\x19\n" +
 	"\adetours\x18\x82\x01 \x03(\tR\adetours\x12$\n" +
 	"\rtakes_changes\x18\x8c\x01 \x01(\bR\ftakesChanges\x12\x15\n" +
-	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"&\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\x12\x15\n" +
+	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulse\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +

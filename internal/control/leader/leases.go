@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
 // Leases does the I/O for the leader's side of leases.
@@ -32,9 +34,16 @@ func (l Leases) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]
 		return nil, err
 	}
 	l.t.Clocks.Hear(req.Msg.Owner.Node, req.Msg.ClockMs)
+	// No actor may start from a store that has gone back. A mere doubt holds up only a new lease, which needs the store anyway.
+	pulse, doubt := l.t.heedReceipt(ctx, req.Msg.Pulse)
+	if errors.Is(doubt, recovery.ErrWentBack) {
+		return nil, doubt
+	}
 	for r := renewalOf(req.Msg); ; {
-		if res := l.grant(r); res != nil {
+		if res := l.grant(r, pulse); res != nil {
 			return connect.NewResponse(res), l.t.Sync(ctx)
+		} else if doubt != nil {
+			return nil, doubt
 		}
 		if err := l.t.checks.look(ctx, r.Owner); err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -50,7 +59,11 @@ func (l Leases) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllRe
 	answers := map[uint32]*v1.RenewResponse{}
 	for i, m := range req.Msg.Renewals {
 		l.t.Clocks.Hear(m.Owner.GetNode(), m.ClockMs)
-		if res := l.grant(renewalOf(m)); res != nil {
+		pulse, doubted := l.t.exchangeReceipt(m.Pulse)
+		if doubted != nil {
+			continue // It is sent again alone.
+		}
+		if res := l.grant(renewalOf(m), pulse); res != nil {
 			answers[uint32(i)] = res
 		}
 	}
@@ -67,9 +80,9 @@ func (l Leases) Contest(ctx context.Context, req *connect.Request[v1.ContestRequ
 }
 
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
-func (l Leases) grant(r placement.Renewal) *v1.RenewResponse {
+func (l Leases) grant(r placement.Renewal, pulse string) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Floor: wire.Level, TakesChanges: true}
+	res := &v1.RenewResponse{Floor: wire.Level, TakesChanges: true, Pulse: pulse}
 	if time.Since(l.t.start) > Present { // The first nodes to be heard may share the leader's machine.
 		if now, sure := l.t.Clocks.present(); sure {
 			res.PresentMs = now.UnixMilli()

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,17 +9,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
-// This file makes the index a witness of how far the store has got. See [recovery.Pulse].
+// This file makes the index and the workers witnesses of how far the store has got. See [recovery.Pulse].
 
 const (
 	pulseRest, pulseRetry = 500 * time.Millisecond, 200 * time.Millisecond
 	pulseTimeout          = 4 * time.Second
+	// receiptTimeout is how long a renewal may wait for the store. The next one asks again.
+	receiptTimeout = 300 * time.Millisecond
 	// closeTries is how often a store may answer after it was asked to close. One with nodes of version 5 never closes.
 	closeTries = 75
 )
@@ -40,6 +45,7 @@ func (t *Term) witnessStore() {
 			rest, unheeded = pulseRest, 0
 			// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
 			_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(next)})
+			t.receipt.Store(&receipt{next, next.Receipt(t.config.StoreKey.Secret)}) // Only now, so that the next leader doubts none.
 		case !errors.Is(err, recovery.ErrWentBack):
 		case unheeded < closeTries:
 			if unheeded++; unheeded == 1 {
@@ -51,6 +57,52 @@ func (t *Term) witnessStore() {
 		}
 		cancel()
 	}
+}
+
+// A receipt is what workers are given for a pulse of this term's.
+type receipt struct {
+	beat recovery.Beat
+	text string
+}
+
+// lastReceipt has no text before the term's first pulse.
+func (t *Term) lastReceipt() *receipt {
+	return cmp.Or(t.receipt.Load(), &receipt{beat: *t.pulse.Load()})
+}
+
+// exchangeReceipt returns what a worker is to keep in place of the receipt that it has shown, or else the beat that the store must be asked about.
+func (t *Term) exchangeReceipt(shown string) (next string, doubted *recovery.Beat) {
+	last := t.lastReceipt()
+	if seen, genuine := recovery.ParseReceipt(shown, t.config.StoreKey.Secret); genuine && t.config.OwnStore && last.beat.MayLack(seen) {
+		return "", &seen
+	}
+	return last.text, nil
+}
+
+// heedReceipt is exchangeReceipt, but asks the store.
+func (t *Term) heedReceipt(ctx context.Context, shown string) (next string, _ error) {
+	next, doubted := t.exchangeReceipt(shown)
+	if doubted == nil {
+		return next, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	last := t.lastReceipt()
+	if err := last.beat.Heed(ctx, t.config.Store, *doubted); err != nil {
+		if errors.Is(err, recovery.ErrWentBack) {
+			t.misledAt.Store(t.pulse.Load())
+		}
+		return "", connect.NewError(connect.CodeUnavailable, err)
+	} else if last.text == "" { // The store may have shown the term's first pulse, whose gap is not known yet.
+		return "", connect.NewError(connect.CodeUnavailable, errors.New("the leader has yet to raise the store's pulse"))
+	}
+	return last.text, nil
+}
+
+// Misled reports whether the term may have read the store after that went back, and no recovery has followed.
+func (t *Term) Misled() bool {
+	at := t.misledAt.Load()
+	return at != nil && at.Recovery == t.pulse.Load().Recovery
 }
 
 // Witnessed returns a view of the store for what the leader vouches for in a recovery. Its Get fails while the store has gone back.

@@ -82,7 +82,10 @@ type Term struct {
 	// complete says that the term has begun with a record for every head.
 	complete bool
 	// pulse is the last that the store has confirmed.
-	pulse atomic.Pointer[recovery.Beat]
+	pulse   atomic.Pointer[recovery.Beat]
+	receipt atomic.Pointer[receipt]
+	// misledAt is the pulse at which a worker last showed that the store had gone back.
+	misledAt atomic.Pointer[recovery.Beat]
 	// leasesChanged tells of a lease that has a new state.
 	leasesChanged chan struct{}
 	// queued tells the writer that next is not empty.

@@ -57,7 +57,7 @@ func (svc tokenService) ListTokens(ctx context.Context, req *connect.Request[v1.
 	defer cancel()
 	tokens, err := svc.tokens.List(read)
 	// Only a leader changes them, so while it leads it knows them without the store. A recovery of the store relies on that.
-	if known, ok := svc.tokens.Known(); err != nil && ok {
+	if known, ok := svc.tokens.Known(); err != nil && ok && !svc.term.Misled() {
 		tokens, err = known, svc.term.Sync(ctx)
 	}
 	res := &v1.ListTokensResponse{}

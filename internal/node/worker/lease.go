@@ -247,6 +247,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		Leaving: w.leaving.Load(), Level: wire.Level, Version: uint32(version.Current), ClusterVersion: uint32(w.cluster.Load()), ClockMs: time.Now().UnixMilli(),
 	}
 	req.Restarting = w.ctx.Err() != nil || w.recovering.Err() == nil
+	req.Pulse = w.receipt.last()
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	health := w.health.Load()
 	req.Fault, req.StalledMs = health.fault, health.stalled.Milliseconds()
@@ -278,6 +279,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	if kept := req.Report.GetKept(); res.Msg.Keeps && len(kept) > 0 {
 		w.lives.vouched(a, kept)
 	}
+	w.receipt.take(res.Msg.Pulse)
 	w.hearStorm(res.Msg.Storm)
 	w.drained.Store(res.Msg.Drained)
 	w.detour.offer(res.Msg.Detours)

@@ -91,6 +91,8 @@ type Config struct {
 	keys *keyring.Cache
 	// versionFile, if set, keeps that for the next worker.
 	versionFile string
+	// receiptFile, if set, keeps the leader's last note of the store's pulse.
+	receiptFile string
 	home        string        // the same, and Listen then stands in
 	examine     func() health // nil on such a host too
 	detour      *detour       // the same
@@ -98,6 +100,7 @@ type Config struct {
 
 type worker struct {
 	Config
+	receipt receipt
 	// ctx ends when the worker stops serving. Its lease is held for longer.
 	ctx         context.Context
 	host        Host
@@ -155,6 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Network.Intercept = len(config.Egress) > 0
 	config.versionFile = filepath.Join(config.Dir, "cluster-version")
+	config.receiptFile = filepath.Join(config.Dir, "store-pulse")
 	config.leader, config.cluster = &controlLink{}, recallVersion(config.versionFile)
 	timeFile := filepath.Join(config.Dir, "cluster-time") // Its actors are cut also if no leader is there to tell the time.
 	wallclock.Recall(timeFile)
@@ -228,6 +232,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		return err
 	}
 	w.health.Store(&health{})
+	w.receipt.keepIn(ctx, w.receiptFile)
 	go w.watchHealth(ctx)
 	var recovered context.CancelFunc
 	w.recovering, recovered = context.WithTimeout(ctx, lease.RestartGrace)

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 // To a store, snapshots of all its machines look like a power cut. Only one who has seen it further on can tell them apart.
 // So the leading controller keeps raising a number in the store, its pulse, and remembers the last that was confirmed.
+// In case its own memory goes back too, it leaves a receipt with each worker.
 
 const (
 	// PulseKey holds the pulse in decimal, [WentBack] or [Recovered].
@@ -28,6 +31,28 @@ var ErrWentBack = errors.New("the store has gone back in time: bring back its ne
 type Beat struct {
 	Store string `json:"store"`
 	Count uint64 `json:"count"`
+	// Recovery names the store's last at that time.
+	Recovery string `json:"recovery,omitempty"`
+	// Gaps are long steps that the pulse has taken since that. It has never had a value inside one.
+	Gaps []Gap `json:"gaps,omitempty"`
+}
+
+// A Gap is two successive pulses.
+type Gap struct{ From, To uint64 }
+
+const (
+	// leastGap, in milliseconds, is less than it takes to put snapshots back.
+	leastGap = 1000
+	keptGaps = 16
+)
+
+// withGap returns the gaps after a further step. The shortest gives way, since a busy store makes many short ones.
+func withGap(gaps []Gap, step Gap) []Gap {
+	if step.To-step.From < leastGap {
+		return gaps
+	}
+	gaps = slices.SortedFunc(slices.Values(gaps), func(a, b Gap) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+	return append(gaps[:min(len(gaps), keptGaps-1)], step)
 }
 
 func (b Beat) compare(store blob.Store, pulse []byte) (stored uint64, behind bool) {
@@ -50,24 +75,47 @@ func (b Beat) Check(ctx context.Context, store blob.Store) error {
 // Pulse raises the store's pulse past the last that it has confirmed, and returns the new one. It calls sound once it knows
 // that the store is not behind. Otherwise it asks the store to close, and returns [ErrWentBack].
 func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) (Beat, error) {
-	data, etag, err := store.Get(ctx, PulseKey)
-	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+	data, unchanged, err := readPulse(ctx, store)
+	if err != nil {
 		return Beat{}, err
 	}
-	if string(data) == WentBack {
-		return Beat{}, ErrWentBack
-	}
-	unchanged := blob.Condition{Absent: etag == "", ETag: etag}
 	stored, behind := confirmed.compare(store, data)
 	if behind {
-		if _, err := store.Put(ctx, PulseKey, []byte(WentBack), unchanged); err != nil {
-			return Beat{}, err
-		}
-		return Beat{}, ErrWentBack
+		return Beat{}, askToClose(ctx, store, unchanged)
 	}
 	sound()
 	// After a recovery, the clock keeps a deposed leader from beginning the pulse below its successor's.
-	next := max(stored+1, confirmed.Count+1, uint64(time.Now().UnixMilli()))
-	_, err = store.Put(ctx, PulseKey, strconv.AppendUint(nil, next, 10), unchanged)
-	return Beat{store.ID(), next}, err
+	next := confirmed
+	next.Store, next.Count = store.ID(), max(stored+1, confirmed.Count+1, uint64(time.Now().UnixMilli()))
+	if stored != confirmed.Count || next.Count-stored >= leastGap {
+		if next.Recovery, err = lastOf(ctx, store); err != nil {
+			return Beat{}, err
+		}
+	}
+	if next.Recovery != confirmed.Recovery || next.Store != confirmed.Store {
+		next.Gaps = nil
+	}
+	if next.Gaps = withGap(next.Gaps, Gap{stored, next.Count}); string(data) == Recovered {
+		next.Gaps = nil
+	}
+	_, err = store.Put(ctx, PulseKey, strconv.AppendUint(nil, next.Count, 10), unchanged)
+	return next, err
+}
+
+// readPulse returns the pulse, and the condition for a swap of it.
+func readPulse(ctx context.Context, store blob.Store) (data []byte, unchanged blob.Condition, _ error) {
+	data, etag, err := store.Get(ctx, PulseKey)
+	if errors.Is(err, blob.ErrNotFound) {
+		err = nil
+	} else if string(data) == WentBack {
+		err = ErrWentBack
+	}
+	return data, blob.Condition{Absent: etag == "", ETag: etag}, err
+}
+
+func askToClose(ctx context.Context, store blob.Store, unchanged blob.Condition) error {
+	if _, err := store.Put(ctx, PulseKey, []byte(WentBack), unchanged); err != nil {
+		return err
+	}
+	return ErrWentBack
 }

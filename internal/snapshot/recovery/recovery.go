@@ -46,11 +46,18 @@ func (s *Service) Announce(ctx context.Context, recovery string) error {
 
 // Last returns the name of the store's last recovery, or "" if it has had none. It makes one attempt.
 func (s *Service) Last(ctx context.Context) (string, error) {
-	name, _, err := s.store.Get(ctx, Key)
+	name, err := lastOf(ctx, s.store)
+	if err == nil {
+		s.last.Store(name)
+	}
+	return name, err
+}
+
+func lastOf(ctx context.Context, store blob.Store) (string, error) {
+	name, _, err := store.Get(ctx, Key)
 	if err != nil && !errors.Is(err, blob.ErrNotFound) {
 		return "", err
 	}
-	s.last.Store(string(name))
 	return string(name), nil
 }
 
