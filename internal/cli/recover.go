@@ -75,18 +75,8 @@ It needs STET_DIR, and is safe to repeat.
 			if len(damage.Survivors) == 0 {
 				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum, and no object is known to be lost: there is nothing to recover")
 			}
-			a.Step("asking the controllers")
-			known, err := knownActors(ctx)
-			if err != nil {
-				a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
-			}
-			var tokens []string
-			if damage.Covers(s3.Bucket, token.Key) {
-				if tokens, err = validTokens(ctx); err != nil {
-					a.Warn("the controllers do not say which tokens are valid, so all will be revoked: %v", err)
-				}
-			}
 			if !accept {
+				a.askControllers(ctx, damage.Covers(s3.Bucket, token.Key))
 				survivors := slices.Compact(slices.Sorted(maps.Values(damage.Survivors)))
 				state := "are left with one copy, on " + printable(strings.Join(survivors, ", "))
 				if damage.Copies {
@@ -102,7 +92,7 @@ It needs STET_DIR, and is safe to repeat.
 				fmt.Fprintf(a.stderr, "%d of the store's %d groups %s.\n\n%s\n\n", len(damage.Survivors), damage.Groups, state, mayBeLost)
 				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
 			}
-			return a.rebuildStore(ctx, admin, addr, s3, known, tokens)
+			return a.rebuildStore(ctx, admin, addr, s3)
 		},
 	}
 	// This reopens groups that are left with one copy. It is off because it gives up for good
@@ -113,6 +103,21 @@ It needs STET_DIR, and is safe to repeat.
 	cmd.Flags().BoolVar(&vouch, "vouch", false, "only state that no store disk is a snapshot that was put back, so that rebooted nodes wait for no absent one")
 	cmd.MarkFlagsMutuallyExclusive("accept-loss", "vouch")
 	return cmd
+}
+
+// askControllers returns the actors that they list and, if wanted, the tokens that they take. It warns of what they do not say.
+func (a *app) askControllers(ctx context.Context, forTokens bool) (known map[string]rescue.Instance, tokens []string) {
+	a.Step("asking the controllers")
+	known, err := knownActors(ctx)
+	if err != nil {
+		a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
+	}
+	if forTokens {
+		if tokens, err = validTokens(ctx); err != nil {
+			a.Warn("the controllers do not say which tokens are valid, so all will be revoked: %v", err)
+		}
+	}
+	return known, tokens
 }
 
 // vouchForDisks tells every node that answers. Those that do not are what the others wait for.
@@ -142,7 +147,7 @@ type recovery struct {
 	Revoked []string `json:"revoked_tokens"`
 }
 
-func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, known map[string]rescue.Instance, tokens []string) error {
+func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config) error {
 	bucket, err := blob.NewS3(s3)
 	if err != nil {
 		return err
@@ -166,7 +171,10 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	for _, id := range r.Images {
 		a.Warn("removed image %s, of which a part is lost: import it again for new actors", id)
 	}
+	var tokens []string
 	if err == nil {
+		var known map[string]rescue.Instance // Only now, as a group that had only lost an object has served until it was closed.
+		known, tokens = a.askControllers(ctx, damage.Covers(s3.Bucket, token.Key))
 		a.Step("sealing leases, and checking every actor")
 		err = a.withRecoveredNumbers(func(highest *heads.Numbers) (err error) {
 			r.Actors, err = rescue.Fence(ctx, bucket, keyring.NewCluster(keys...), highest, func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)

@@ -81,7 +81,7 @@ func TestRebuildFromTheLastDisk(t *testing.T) {
 
 	c.shutDown(0) // It stays closed over a restart, and for a second try.
 	c.start(0)
-	if again := c.rebuild(admin, 1); len(again.Survivors) != d.Groups {
+	if again := c.rebuild(admin, 1); len(again.Survivors) != d.Groups || !slices.Equal(again.Dropped, d.Dropped) {
 		t.Fatalf("the damage is then %+v", again)
 	}
 	for i, n := range c.nodes {

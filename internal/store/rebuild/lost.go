@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -50,7 +51,7 @@ func (svc *Service) lostStripes(ctx context.Context, c census, group int) (keys 
 
 // dropLost deletes the objects of a group that need a blob which neither its replicas nor its parent's have.
 // It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
-func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
+func (svc *Service) dropLost(ctx context.Context, group int) error {
 	c, err := svc.takeCensus(ctx)
 	if err != nil {
 		return err
@@ -76,12 +77,41 @@ func (svc *Service) dropLost(ctx context.Context, group int, d *Damage) error {
 	}
 	for _, key := range append(lost, coded...) {
 		svc.local.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
+		if err := svc.data.PutWord(ctx, droppedPrefix+key[1:], ""); err != nil {
+			return err
+		}
 		if err := svc.data.Commit(ctx, group, catalog.Command{Op: catalog.Delete, Key: key}); err != nil {
 			return err
 		}
-		d.Dropped = append(d.Dropped, key[1:])
 	}
 	return nil
+}
+
+// droppedPrefix begins a note for each object that the recovery under way has deleted, so that a repetition names it too.
+const droppedPrefix = "recovery-dropped/"
+
+// dropped returns, in order and as BUCKET/KEY, the objects that have such a note.
+func (svc *Service) dropped(ctx context.Context) (keys []string, err error) {
+	notes := catalog.Query{Prefix: svc.data.OwnKey(droppedPrefix), Limit: 1000}
+	for page := (catalog.Page{More: true}); page.More; {
+		if page, err = svc.data.List(ctx, notes); err != nil {
+			return nil, err
+		}
+		for _, note := range page.Entries {
+			notes.After, keys = note.Key, append(keys, strings.TrimPrefix(note.Key, notes.Prefix))
+		}
+	}
+	return keys, nil
+}
+
+func (svc *Service) forgetDropped(ctx context.Context) error {
+	keys, err := svc.dropped(ctx)
+	for _, key := range keys {
+		if err := svc.data.Do(ctx, catalog.Command{Op: catalog.Delete, Key: svc.data.OwnKey(droppedPrefix + key)}); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // lostCopies returns the keys of a group's objects that need a blob which neither its replicas nor its parent's have.

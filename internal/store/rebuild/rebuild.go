@@ -55,7 +55,7 @@ type Damage struct {
 	Groups int
 	// Survivors maps each such group to the node with its newest copy.
 	Survivors map[int]string
-	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
+	// Dropped lists, as BUCKET/KEY, the objects that this recovery has deleted because no node has their bytes.
 	Dropped []string
 	// Unborn lists the groups whose keys are still their parents'.
 	Unborn []int `cbor:",omitempty"`
@@ -148,12 +148,12 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 		return d, err
 	}
 	for g := range d.Survivors {
-		if err := persist(ctx, func() error { return svc.dropLost(ctx, g, &d) }); err != nil {
+		if err := persist(ctx, func() error { return svc.dropLost(ctx, g) }); err != nil {
 			return d, fmt.Errorf("group %d: %w", g, err)
 		}
 	}
-	slices.Sort(d.Dropped)
-	return d, nil
+	err = persist(ctx, func() (err error) { d.Dropped, err = svc.dropped(ctx); return err })
+	return d, err
 }
 
 // leapAll sets the members' disks apart from all other copies of them.
@@ -244,6 +244,9 @@ func (svc *Service) ServeForce(ctx context.Context, args forceArgs) (struct{}, e
 func (svc *Service) serveReopen(ctx context.Context, closed []int) (struct{}, error) {
 	if !svc.view.Serving() {
 		return struct{}{}, member.ErrStarting
+	}
+	if err := persist(ctx, func() error { return svc.forgetDropped(ctx) }); err != nil {
+		return struct{}{}, err
 	}
 	if err := svc.forgetPulse(ctx); err != nil {
 		return struct{}{}, err
