@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path"
 	"testing"
 	"time"
 
@@ -93,6 +96,63 @@ func TestAMemberWhoseReplicasHaveMovedIsNotWaitedFor(t *testing.T) {
 	c.waitBlobs(3*20, 0, 1, 2)
 	c.waitReady()
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0)
+	c.start(0)
+	c.expect(0, objects)
+}
+
+func TestAVolumeThatHasStayedMountedNeedsOnlyOnePeer(t *testing.T) {
+	t.Parallel()
+	for story, meanwhile := range map[string]func(*cluster){
+		"only a new container": nil,
+		"mounted again":        func(c *cluster) { c.nodes[0].host.Mount = "second" },
+		"rebooted":             func(c *cluster) { c.nodes[0].host.Boot = "second" },
+		"its anchor withdrawn": func(c *cluster) { must(0, c.nodes[0].host.FS.MkdirAll(c.nodes[0].host.Dir, 0o700)) },
+		"its peer's too": func(c *cluster) {
+			c.shutDown(1)
+			c.nodes[1].host.FS = vfs.NewCrashableMem()
+			c.start(1)
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			for i, n := range c.nodes {
+				n.host.Mount = "first"
+				c.start(i)
+			}
+			c.waitReady()
+			c.shutDown(2)
+			objects := c.fill(0, "key", 6)
+			c.shutDown(0)
+			if c.nodes[0].host.FS = vfs.NewCrashableMem(); meanwhile != nil {
+				meanwhile(c)
+			}
+			if c.start(0); meanwhile != nil {
+				c.waitReason(0, "only store-2 can tell")
+				c.expectNoAnswer(1, "key0")
+				c.start(2)
+			}
+			c.expect(0, objects)
+		})
+	}
+}
+
+func TestABackupThatIsCopiedOverLaterFilesIsRefused(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, 3, onDisk), t.TempDir()
+	n := c.nodes[0]
+	c.shutDown(0)
+	must(exec.Command("cp", "-a", n.cfg.Dir+"/.", backup).Output())
+	c.start(0)
+	objects := c.fill(0, "later", 3)
+	c.shutDown(0)
+	must(exec.Command("cp", "-a", backup+"/.", n.cfg.Dir).Output())
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := run(ctx, n.cfg, n.env); !errors.Is(err, trust.ErrOverlaid) {
+		t.Fatalf("the node ends with %v", err)
+	}
+	must(0, os.Remove(path.Join(n.cfg.Dir, trust.MarkFile)))
 	c.start(0)
 	c.expect(0, objects)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/trust"
 )
 
 // startScarce starts three nodes that have only so many bytes left once full is set.
@@ -110,4 +112,45 @@ func TestANodeWithoutAnyRoomDropsDeletedBlobs(t *testing.T) {
 	full.Store(true)
 	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "deleted") })
 	c.waitBlobs(1, 2)
+}
+
+func TestANodeThatMetadataHasFilledRejoinsOnceThatIsDeleted(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted ", restarted), func(t *testing.T) {
+			t.Parallel()
+			const count = leastGlut/mib + 4
+			c := startCluster(t, 3)
+			kept, n := c.fill(0, "kept", 6), c.nodes[2]
+			for i := range count {
+				c.put(0, fmt.Sprint("key", i), nil)
+				c.eventually("swap", func() error { return c.replace(fmt.Sprint("key", i), content(i, mib)) })
+			}
+			c.waitReady()
+			c.shutDown(2)
+			var disk filler
+			env := n.env
+			env.fs, env.machine = disk.wrap(scarceFS{n.disk, &disk.full, 0}), func(string) trust.Machine { return n.host }
+			must(0, must(openMeta(n.cfg, n.disk)).Close()) // That turns its logs into tables.
+			disk.full.Store(restarted)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+			defer cancel()
+			ended := make(chan error, 1)
+			go func() { ended <- run(ctx, n.cfg, env) }()
+			if !restarted {
+				c.waitState(Ready, 2)
+				disk.full.Store(true)
+			}
+			for i := range count {
+				c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), fmt.Sprint("key", i)) })
+			}
+			if err := <-ended; !errors.Is(err, errGlut) {
+				t.Fatalf("the node ends with %v", err)
+			}
+			c.start(2)
+			if c.waitReady(); c.metaSize(2) > leastGlut/2 {
+				t.Errorf("its metadata takes %d MiB", c.metaSize(2)/mib)
+			}
+			c.expect(2, kept)
+		})
+	}
 }

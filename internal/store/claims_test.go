@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -145,4 +147,33 @@ func TestAnUnsignedRequestDelaysNoFounding(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The founders' clocks are a day behind, and are set right while the second store runs.
+func TestASecondStoreWithASlowClockIsStillTheSecond(t *testing.T) {
+	t.Parallel()
+	for _, corrected := range []bool{false, true} {
+		t.Run(fmt.Sprint("corrected ", corrected), func(t *testing.T) {
+			t.Parallel()
+			c, objects := outgrowFounders(t)
+			c.shutDown(3)
+			c.shutDown(4)
+			var behind atomic.Int64
+			behind.Store(int64(24 * time.Hour))
+			for i := range 3 {
+				c.wipe(i)
+				c.nodes[i].env.now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+				c.start(i)
+			}
+			if c.waitReady(); corrected {
+				behind.Store(0)
+			}
+			c.each(c.shutDown)
+			c.each(c.start)
+			for i := range 3 {
+				c.waitReason(i, "second store")
+			}
+			c.expect(3, objects)
+		})
+	}
 }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -82,7 +84,7 @@ func (n *node) awaitRoomForCopy() error {
 	for {
 		if err := n.untilSpare(n.checkRoomForCopy); !errors.Is(err, member.ErrOutdated) {
 			return err
-		} else if n.mend.WholeElsewhere() {
+		} else if n.mend.WholeElsewhere(math.MaxInt64) {
 			return errDiscard
 		}
 	}
@@ -145,6 +147,14 @@ func (n *node) anotherIsReady() bool {
 		var s Status
 		return n.local.Client.Call(ctx, addr, statusPath, nil, &s) == nil && s.State == Ready
 	})
+}
+
+// discard has the next run delete the database. So a crash leaves no part of it in use.
+func discard(disk vfs.FS, dir string) error {
+	if err := cmp.Or(disk.Rename(path.Join(dir, metaDir), path.Join(dir, copyDir)), blobdir.SyncDir(disk, dir)); err != nil {
+		return fmt.Errorf("delete metadata: %w", err)
+	}
+	return nil
 }
 
 // adoptMended puts a complete copy in the place of the damaged database, and deletes an incomplete one. A crash only makes it repeat.

@@ -224,6 +224,47 @@ func TestBadBitsInOneGroupOnEveryNodeLoseNothing(t *testing.T) {
 	c.each(func(i int) { c.expect(i, objects) })
 }
 
+func TestBadBitsInOneGroupAtThreeStatesLoseNothing(t *testing.T) {
+	t.Parallel()
+	c, objects := startCluster(t, 3), map[string][]byte{}
+	var beside []string
+	for n := 0; len(beside) < 12; n++ {
+		if key := fmt.Sprintf("key%03d", n); blob.GroupOf("stet/"+key, c.nodes[0].cfg.Groups) == 3 {
+			objects[key], beside = content(n, 12_000), append(beside, key)
+			c.put(0, key, objects[key])
+		}
+	}
+	c.waitReady()
+	c.shutDown(0)
+	rewrite := func(key string) {
+		objects[key] = content(1000, 12_000)
+		c.put(2, key, objects[key])
+	}
+	rewrite(beside[10])
+	// Node 1 gets the state of before a last write, as a crash can leave it. Its log has that write.
+	c.shutDown(1)
+	earlier, space := must(openMeta(c.nodes[1].cfg, c.copyDisk(1))), []byte(catalog.SpaceOf(3))
+	defer earlier.Close()
+	c.start(1)
+	rewrite(beside[11])
+	c.waitReady()
+	c.each(c.shutDown)
+	for i, n := range c.nodes {
+		db := must(openMeta(n.cfg, n.disk))
+		if i == 1 {
+			must(0, db.DeleteRange(space, record.After(space), nil))
+			must(0, record.Scan(earlier, space, func(key, value []byte) error { return db.Set(slices.Concat(space, key), value, nil) }))
+		}
+		must(0, errors.Join(db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))
+		c.flip(i, metaDir, objects[beside[1+3*i]][6000:])
+	}
+	for i, n := range c.nodes {
+		n.env.damaged = true // So none applies a further entry before it meets its damage.
+		c.start(i)
+	}
+	c.each(func(i int) { c.expect(i, objects) })
+}
+
 func TestANodeWithoutRoomToMendMakesRoomToRejoin(t *testing.T) {
 	t.Parallel()
 	c, objects, keys := stopWithSmallObjects(t)

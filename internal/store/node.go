@@ -64,11 +64,11 @@ func newNode(local *member.Local, cfg Config, env environment) *node {
 	n := &node{cfg: cfg, env: env, local: local, budget: budget.New(env.fs, cfg.Dir), found: make(chan error, 1)}
 	n.view = member.NewView(local, member.Config{
 		Addr: cfg.PeerAdvertise, Zone: cfg.Zone, Peers: cfg.Peers, Groups: cfg.Groups,
-		Grow: n.grow, Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
+		Now: env.now, Grow: n.grow, Stall: env.watch.Stall, HasAside: func() bool { return hasAside(env.fs, cfg.Dir) },
 	})
 	n.data = data.New(local, n.view, env.pace, cfg.Bucket)
 	n.registrar = member.NewRegistrar(n.view, n.data, env.awayAfter)
-	n.mend = mend.Service{Local: local, View: n.view}
+	n.mend = mend.Service{Local: local, View: n.view, Still: env.damaged}
 	n.rebuild = rebuild.New(local, n.view, n.registrar, n.data)
 	return n
 }
@@ -90,7 +90,9 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if env.damaged {
 		onDamage = nil
 	}
-	if n.local.DB, err = openDB(cfg, metaFS, n.budget, onDamage); err != nil {
+	opened := n.awaitGlutWhileOpening()
+	n.local.DB, err = openDB(cfg, metaFS, n.budget, onDamage)
+	if opened(); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, err)
 	}
 	defer func() { err = errors.Join(err, n.local.DB.Close()) }()
@@ -103,6 +105,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls := newMux()
 	calls.Handle(member.HelloPath, storesOnly(peer.Handle(n.view.ServeHello)))
 	calls.Handle(mend.StatePath, storesOnly(peer.ServePieces(n.mend.ServeState)))
+	calls.Handle(mend.LogPath, storesOnly(peer.Handle(n.mend.ServeLog)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	calls.Handle(peer.ChannelPath, storesOnly(peer.ServeChannel(rpc.Vet(cfg.Identity, n.view.NotingPeers(calls)))))
 	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}

@@ -8,10 +8,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"sync"
 	"time"
 
@@ -39,8 +39,11 @@ type environment struct {
 	watch *watchfs.Watch
 	// ports is read-locked for each port that the running node has open.
 	ports *sync.RWMutex
-	dial  peer.DialFunc
-	pace  replicator.Pace
+	// end stops the node for good, once it runs.
+	end  context.CancelCauseFunc
+	now  func() time.Time
+	dial peer.DialFunc
+	pace replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
 	// seats is the mean number of replicas on a node below which the groups double.
@@ -62,7 +65,7 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
-		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: trust.MachineOf, seats: roster.SeatsPerNode,
+		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second, machine: trust.MachineOf, seats: roster.SeatsPerNode, now: time.Now,
 	}
 }
 
@@ -84,8 +87,9 @@ func run(ctx context.Context, cfg Config, env environment) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	ctx, env.end = context.WithCancelCause(ctx)
+	defer env.end(nil)
+	unwatched := env.fs
 	env.watch, env.ports = watchfs.New(), new(sync.RWMutex)
 	env.fs = env.watch.Wrap(env.fs)
 	go env.watch.Run(ctx)
@@ -101,7 +105,9 @@ func run(ctx context.Context, cfg Config, env environment) error {
 		case <-env.watch.Abandoned():
 			env.ports.Lock() // That life never returns. Its servers close by themselves, and it opens no more.
 		}
-		if ctx.Err() != nil {
+		if errors.Is(context.Cause(ctx), errGlut) {
+			return cmp.Or(discard(unwatched, cfg.Dir), errGlut)
+		} else if ctx.Err() != nil {
 			return nil
 		}
 		switch env.damaged = errors.Is(err, mend.ErrDamaged); {
@@ -110,11 +116,8 @@ func run(ctx context.Context, cfg Config, env environment) error {
 			continue
 		case errors.Is(err, errDiscard):
 			cfg.Log.Error("deleting the metadata and rejoining as a new member", "err", err)
-			if err := env.fs.Rename(path.Join(cfg.Dir, metaDir), path.Join(cfg.Dir, copyDir)); err != nil { // So a crash leaves no part in use.
-				return fmt.Errorf("delete metadata: %w", err)
-			}
-			if err := blobdir.SyncDir(env.fs, cfg.Dir); err != nil {
-				return fmt.Errorf("delete metadata: %w", err)
+			if err := discard(env.fs, cfg.Dir); err != nil {
+				return err
 			}
 			continue
 		case errors.Is(err, errAgain) || errors.Is(err, trust.ErrRefuted):

@@ -29,6 +29,7 @@ func (n *node) upkeep() {
 	wg.Go(n.disk.OutgrowDoubt)
 	wg.Go(func() { replicator.ScrubForever(n.local.Ctx, n.env.pace, n.local.Log, n.scrubMetadata) })
 	wg.Go(n.endIfDamaged)
+	wg.Go(n.awaitGlut)
 	wg.Go(n.data.ReviewLosses)
 	wg.Go(func() { n.budget.Reclaim(n.local.Ctx, n.local.DB, n.local.Log) })
 	every(100*time.Millisecond, n.view.Bench)
@@ -43,6 +44,7 @@ func (n *node) upkeep() {
 	every(5*time.Second, n.data.Shed)
 	every(time.Second, n.disk.KeepAnchor)
 	every(time.Second, n.dropAside)
+	every(time.Second, n.view.KeepAge)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _ = n.registrar.Refresh(n.local.Ctx) })
 	every(2*time.Second, n.revocationReader(pki.RevokedWorkersKey))
@@ -52,6 +54,7 @@ func (n *node) upkeep() {
 	every(n.env.pace.Audit, n.data.SettleBlobs)
 	every(time.Hour, n.data.ExpireUploads)
 	wg.Wait()
+	n.view.KeepAge()
 }
 
 func (n *node) dropAside() {

@@ -19,4 +19,4 @@ At first whoever reached the S3 port could delay a founding, as a model found by
 
 **Attempt to break it.** A second look opened a local cluster of 3e6ac60 with this release, wiped each store node in turn, took it down and up, also with a node dead, and opened it with 3e6ac60 again. All of that worked.
 With all three wiped the founders waited, as they should, but their advice left out `store-id`, and `stet up` then waited for over 100 s. The advice now names it.
-By reading, which of two stores is the elder rests on their founders' clocks: with a clock that is far behind, the first store would be the one that refuses clients. It would erase nothing. No other maker's S3 was tried.
+By reading, which of two stores is the elder rests on their founders' clocks: with a clock that is far behind, the first store would be the one that refuses clients. [That is fixed](a-second-store-with-a-slow-clock.md). No other maker's S3 was tried.

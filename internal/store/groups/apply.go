@@ -49,21 +49,11 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 			if e.GetIndex() <= at.Index {
 				continue // a snapshot has overtaken it
 			}
-			at.Index, at.Term = e.GetIndex(), e.GetTerm()
 			size += entryOverhead + int64(len(e.GetData()))
-			if e.GetType() == raftpb.EntryConfChange {
-				change := &raftpb.ConfChange{}
-				if err := proto.Unmarshal(e.GetData(), change); err != nil {
-					return err
-				}
-				at.Seats = at.Seats.after(change, at.Index)
+			if change, err := at.apply(txn, e, results); err != nil {
+				return err
+			} else if change != nil {
 				changes = append(changes, seatChange{at.Index, change})
-			} else if len(e.GetData()) > 0 {
-				var c catalog.Command
-				if err := record.Decode(e.GetData(), &c); err != nil {
-					return err
-				}
-				results[c.Ticket] = at.run(txn, &c)
 			}
 		}
 	}
@@ -99,6 +89,25 @@ func (r *replica) advanceLocked(at Position) {
 		r.host.splits.push(struct{}{})
 	}
 	r.position = at
+}
+
+// apply takes the next entry. It returns the change of seats that it is, or adds the result of its command to results.
+func (p *Position) apply(txn *catalog.Txn, e *raftpb.Entry, results map[catalog.Ticket]catalog.Code) (change *raftpb.ConfChange, _ error) {
+	p.Index, p.Term = e.GetIndex(), e.GetTerm()
+	if e.GetType() == raftpb.EntryConfChange {
+		change = &raftpb.ConfChange{}
+		if err := proto.Unmarshal(e.GetData(), change); err != nil {
+			return nil, err
+		}
+		p.Seats = p.Seats.after(change, p.Index)
+	} else if len(e.GetData()) > 0 {
+		var c catalog.Command
+		if err := record.Decode(e.GetData(), &c); err != nil {
+			return nil, err
+		}
+		results[c.Ticket] = p.run(txn, &c)
+	}
+	return change, nil
 }
 
 // run applies a command, unless the group is closed to it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
@@ -57,4 +58,39 @@ func JoinLog(db *pebble.DB, group int) error {
 		h.Term, h.Vote = at.Term, 0
 	}
 	return errors.Join(db.DeleteRange(logPrefix(group), entryKey(group, at.Index+1), pebble.NoSync), db.Set(headerKey(group), record.Encode(h), pebble.NoSync))
+}
+
+// LogUpTo returns the stored entries of a group that end with a given one, as far back as they can be read and as is kept of applied ones.
+func LogUpTo(db pebble.Reader, group int, end LogEnd) (entries [][]byte) {
+	for index, size := end.Index, 0; size <= diskBytes; index-- {
+		stored, closer, err := db.Get(entryKey(group, index))
+		if err != nil {
+			break
+		}
+		var e raftpb.Entry
+		stored = slices.Clone(stored)
+		if errors.Join(closer.Close(), proto.Unmarshal(stored, &e)) != nil || index == end.Index && e.GetTerm() != end.Term {
+			break
+		}
+		entries, size = append(entries, stored), size+len(stored)
+	}
+	slices.Reverse(entries)
+	return entries
+}
+
+// Replay applies to an indexed batch those entries of [LogUpTo] that follow the group's state. They must be committed.
+func (p *Position) Replay(batch *pebble.Batch, group int, entries [][]byte) error {
+	space := catalog.SpaceOf(group)
+	txn, results := space.Begin(batch, 0), map[catalog.Ticket]catalog.Code{}
+	for _, stored := range entries {
+		var e raftpb.Entry
+		err := proto.Unmarshal(stored, &e)
+		if err == nil && e.GetIndex() == p.Index+1 {
+			_, err = p.apply(txn, &e, results)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(txn.Finish(), batch.Set(space.Position(), record.Encode(p), nil))
 }

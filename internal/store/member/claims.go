@@ -27,7 +27,7 @@ var errSecondStore = fmt.Errorf("%w: this node is of a second store, founded whi
 // claims are the signs that a node's address belongs to a store which the node is not in.
 type claims struct {
 	// invitation is the roster of a store that has a member of this node's name.
-	invitation atomic.Pointer[roster.Roster]
+	invitation atomic.Pointer[dated]
 	// called is when a store's member or client last called, and elder when a store older than the node's own did.
 	called, elder moment
 }
@@ -49,20 +49,20 @@ func (v *View) claimAddress(ctx context.Context, r *roster.Roster, member roster
 		return
 	}
 	var h hello
-	if v.local.Client.Call(ctx, m.Addr, HelloPath, greeting{r}, &h) == nil && h.Roster != nil && h.Roster.Store == r.Store && h.Roster.Version > r.Version {
+	if v.local.Client.Call(ctx, m.Addr, HelloPath, greeting{r, time.Since(v.founded)}, &h) == nil && h.Roster != nil && h.Roster.Store == r.Store && h.Roster.Version > r.Version {
 		v.hear(h.Roster)
 	}
 }
 
 // hearClaim takes note of another node's roster. A second store is never given up
 // for the first without an operator: it may have been founded on purpose.
-func (v *View) hearClaim(theirs *roster.Roster) {
-	_, listed := theirs.ByName(v.local.Self.Name)
-	switch mine := v.roster.Load(); {
+func (v *View) hearClaim(theirs *dated) {
+	_, listed := theirs.roster.ByName(v.local.Self.Name)
+	switch mine := v.ownStore(); {
 	case !listed:
 	case mine == nil:
 		v.claims.invitation.Store(theirs)
-	case theirs.Precedes(mine):
+	case theirs.precedes(mine):
 		v.claims.invitation.Store(theirs)
 		known := v.claims.elder.recent()
 		if v.claims.elder.note(); !known {

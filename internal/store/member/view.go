@@ -27,6 +27,8 @@ type Config struct {
 	Grow func(groups int) error
 	// HasAside reports whether the node has metadata in [AsideDir].
 	HasAside func() bool
+	// Now reads the wall clock.
+	Now func() time.Time
 }
 
 // A View is what one run of a node knows of its store's members and their replicas. Goroutines may share it.
@@ -38,6 +40,9 @@ type View struct {
 	waiting atomic.Pointer[string] // what keeps the node out of the store
 	serving atomic.Bool
 	claims  claims
+	// founded is on the monotonic clock, and is set before the first roster. [View.KeepAge] owns ageNote from then on.
+	founded time.Time
+	ageNote ageNote
 
 	rosterMu sync.Mutex // held while a newer roster is adopted
 	roster   atomic.Pointer[roster.Roster]

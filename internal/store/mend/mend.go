@@ -23,13 +23,15 @@ import (
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-// StatePath is where a node serves [Service.ServeState].
-const StatePath = "/recover/state"
+// Where a node serves [Service.ServeState] and [Service.ServeLog].
+const StatePath, LogPath = "/recover/state", "/recover/log"
 
 // A Service mends one run's database, and helps other members mend theirs.
 type Service struct {
 	Local *member.Local
 	View  *member.View
+	// Still says that no replica runs on the database.
+	Still bool
 }
 
 // A request asks a member for a group's state, as of the index Least or later. Store and Version are those of the caller's roster.
@@ -41,10 +43,11 @@ type request struct {
 	// From, unless empty, asks only for the records from that key on, and only of the state as of the entry At.
 	From []byte
 	At   groups.LogEnd
+	// Entries end with At, and let a member that has stopped before it get there.
+	Entries [][]byte `cbor:",omitempty"`
 }
 
-// ServeState answers from the database, whether or not the node takes part in its groups.
-func (svc Service) ServeState(q request, emit func(piece []byte) error) error {
+func (svc Service) check(q request) error {
 	mine, theirs := svc.View.Roster(), &roster.Roster{Version: q.Version}
 	switch {
 	case mine == nil || mine.Store != q.Store || q.Member != svc.Local.Self.ID:
@@ -52,25 +55,58 @@ func (svc Service) ServeState(q request, emit func(piece []byte) error) error {
 	case mine.RecoveredSince(theirs) || theirs.RecoveredSince(mine):
 		return errors.New("a recovery lies between the two disks")
 	}
+	return nil
+}
+
+// ServeLog returns the entries of a group's log that lead up to the request's At.
+func (svc Service) ServeLog(_ context.Context, q request) ([][]byte, error) {
+	if err := svc.check(q); err != nil {
+		return nil, err
+	}
 	snap := svc.Local.DB.NewSnapshot()
 	defer snap.Close()
-	var at groups.Position
-	if _, err := record.Load(snap, catalog.SpaceOf(q.Group).Position(), &at); err != nil {
+	return groups.LogUpTo(snap, q.Group, q.At), nil
+}
+
+// ServeState answers from the database, whether or not the node takes part in its groups.
+func (svc Service) ServeState(q request, emit func(piece []byte) error) error {
+	if err := svc.check(q); err != nil {
 		return err
-	} else if at.Index < max(q.Least, 1) {
+	}
+	var state pebble.Reader = svc.Local.DB.NewSnapshot()
+	defer state.Close()
+	var at groups.Position
+	if _, err := record.Load(state, catalog.SpaceOf(q.Group).Position(), &at); err != nil {
+		return err
+	}
+	if svc.Still && at.Index > 0 && at.Index < q.At.Index {
+		later := svc.Local.DB.NewIndexedBatch() // It is never committed.
+		defer later.Close()
+		if err := at.Replay(later, q.Group, q.Entries); err != nil {
+			return err
+		}
+		state = later
+	}
+	if at.Index < max(q.Least, 1) {
 		return errors.New("it has too little of the group")
 	} else if len(q.From) > 0 && q.At != (groups.LogEnd{Term: at.Term, Index: at.Index}) {
 		return errors.New("it has another state of the group")
 	}
-	return groups.Records(snap, []byte(catalog.SpaceOf(q.Group)), q.From)(emit)
+	return groups.Records(state, []byte(catalog.SpaceOf(q.Group)), q.From)(emit)
 }
 
-// WholeElsewhere reports whether each group that this node should hold has another that reads its state to the end.
-func (svc Service) WholeElsewhere() bool {
+// WholeElsewhere reports whether each group that this node should hold has another that reads its state to the end, and all those take at most so many bytes.
+func (svc Service) WholeElsewhere(bytes int64) bool {
+	count := func(piece []byte) error {
+		if bytes -= int64(len(piece)); bytes < 0 {
+			return errors.New("they take more")
+		}
+		return nil
+	}
 	r, me := svc.View.Roster(), svc.Local.Self.ID
 	for g := range r.Placement {
 		whole := func(id roster.NodeID) bool {
-			return id != me && svc.ask(request{Store: r.Store, Version: r.Version, Member: id, Group: g}, func([]byte) error { return nil }) == nil
+			return id != me && svc.ask(request{Store: r.Store, Version: r.Version, Member: id, Group: g}, count) == nil
 		}
 		if holders := r.Holders(g); slices.Contains(holders, me) && !slices.ContainsFunc(holders, whole) {
 			return false
@@ -143,7 +179,7 @@ func (c *Copy) fetch(group int) error {
 	sources := append([]roster.NodeID{me}, slices.DeleteFunc(c.View.Roster().Holders(group), func(id roster.NodeID) bool { return id == me })...)
 	var failures []string
 	for _, first := range sources {
-		_, err := c.extend(first, group)
+		_, err := c.extend(first, group, nil)
 		if err == nil || c.patch(sources, group) {
 			return nil
 		}
@@ -158,10 +194,11 @@ func (c *Copy) fetch(group int) error {
 
 // patch has the sources take turns at a state that is partly copied, each as far as its own damage. It reports whether they reach its end.
 func (c *Copy) patch(sources []roster.NodeID, group int) bool {
+	entries := c.longestLog(sources, group)
 	for progress := true; progress; {
 		progress = false
 		for _, id := range sources {
-			added, err := c.extend(id, group)
+			added, err := c.extend(id, group, entries)
 			if err == nil {
 				return true
 			}
@@ -171,12 +208,27 @@ func (c *Copy) patch(sources []roster.NodeID, group int) bool {
 	return false
 }
 
+// longestLog returns the most that any source has of the entries which lead to a state that is partly copied.
+func (c *Copy) longestLog(sources []roster.NodeID, group int) (longest [][]byte) {
+	for _, id := range sources {
+		ctx, cancel := context.WithTimeout(c.Local.Ctx, member.AskTimeout)
+		m, _ := c.View.Roster().ByID(id)
+		var entries [][]byte
+		if q, err := c.request(id, group); err == nil && c.Local.Client.Call(ctx, m.Addr, LogPath, q, &entries) == nil && len(entries) > len(longest) {
+			longest = entries
+		}
+		cancel()
+	}
+	return longest
+}
+
 // extend copies from one node the records of a group's state that follow those which the copy has. It fails unless it reaches their end.
-func (c *Copy) extend(id roster.NodeID, group int) (added bool, _ error) {
+func (c *Copy) extend(id roster.NodeID, group int, entries [][]byte) (added bool, _ error) {
 	q, err := c.request(id, group)
 	if err != nil {
 		return false, err
 	}
+	q.Entries = entries
 	err = c.ask(q, func(piece []byte) error {
 		batch := c.db.NewBatch()
 		defer batch.Close()

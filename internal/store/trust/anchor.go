@@ -34,6 +34,8 @@ type Machine struct {
 	Dir string
 	// Boot changes when the machine is restarted.
 	Boot string
+	// Mount, unless empty, changes when the node's volume is mounted again.
+	Mount string
 }
 
 // MachineOf keeps anchors beside a node's directory, unless only /var/lib is on another volume. A temporary node leaves nothing there.
@@ -59,6 +61,7 @@ func machineAmong(dir string, places ...string) Machine {
 			break
 		}
 	}
+	m.Mount = mountOf(dir, path.Dir(m.Dir))
 	return m
 }
 

@@ -3,8 +3,10 @@ package trust
 import (
 	"log/slog"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,7 +91,7 @@ func TestAnAnchorLiesBesideAMountedDirectory(t *testing.T) {
 func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
 	t.Parallel()
 	disk, dir := vfs.Default, t.TempDir()
-	mark := makeMark(disk, dir)
+	mark, _ := makeMark(disk, dir, 1)
 	var x unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &x) != nil || x.Mask&unix.STATX_BTIME == 0 {
 		t.Skip("the file system keeps no time of birth")
@@ -98,7 +100,8 @@ func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
 	if err := os.Chown(path.Join(dir, MarkFile), os.Getuid(), os.Getgid()); err != nil {
 		t.Fatal(err)
 	}
-	if now := describeMark(disk, dir); mark == "" || now != mark || makeMark(disk, dir) == mark {
+	now := describeMark(disk, dir)
+	if next, _ := makeMark(disk, dir, 1); mark == "" || now != mark || next == mark {
 		t.Errorf("the mark was %q and is %q, or a new one is the same", mark, now)
 	}
 }
@@ -107,5 +110,25 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestEachMountingOfAVolumeHasItsOwnName(t *testing.T) {
+	t.Parallel()
+	dir, layer, image := t.TempDir(), t.TempDir(), path.Join(t.TempDir(), "image")
+	mountVolume(t, layer)
+	must(t, exec.Command("mkfs.ext4", "-q", image, "8M").Run())
+	device, err := exec.Command("losetup", "--find", "--show", image).Output()
+	must(t, err)
+	loop := strings.TrimSpace(string(device))
+	defer func() { must(t, exec.Command("losetup", "--detach", loop).Run()) }()
+	var names []string
+	for range 2 {
+		must(t, unix.Mount(loop, dir, "ext4", 0, ""))
+		names = append(names, mountOf(dir, layer), mountOf(dir, layer))
+		must(t, unix.Unmount(dir, 0))
+	}
+	if names[0] == "" || names[0] != names[1] || names[1] == names[2] {
+		t.Errorf("the names are %q", names)
 	}
 }

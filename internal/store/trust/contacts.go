@@ -37,6 +37,9 @@ type contacts struct {
 	Nodes []roster.NodeID
 	// Mark describes the file that the disk's last run made, unless it could make none.
 	Mark string `cbor:",omitempty"`
+	// Run is what that file holds, and Mounting what [Disk.mounting] gave then.
+	Run      uint64 `cbor:",omitempty"`
+	Mounting string `cbor:",omitempty"`
 	// Anchored says that a machine has been asked to keep an anchor for the disk.
 	Anchored bool `cbor:",omitempty"`
 	// Stopped says that the run ended in good order.
@@ -115,7 +118,10 @@ func (disk *Disk) Begin() error {
 		return err
 	}
 	disk.anchor.keep()
-	c.Anchored, c.Mark = true, makeMark(disk.cfg.FS, disk.cfg.Dir)
+	c.Mark, c.Run = makeMark(disk.cfg.FS, disk.cfg.Dir, disk.local.Self.Run)
+	if c.Anchored, c.Mounting = true, disk.mounting(); c.Mounting != "" {
+		disk.inner.keep()
+	}
 	return disk.contacts.save(disk.local.DB, c)
 }
 

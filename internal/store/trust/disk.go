@@ -3,7 +3,9 @@ package trust
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,10 +44,13 @@ type Disk struct {
 	contacts *contactBook
 	anchor   *Anchor
 	doubt    atomic.Pointer[Doubt]
+	// inner is an anchor on the volume, kept only if that has a mounting. MountedWith are the last contacts of a disk that has stayed mounted.
+	inner       *Anchor
+	mountedWith []roster.NodeID
 	// refuters has, by ID, each roster.Member that has seen this copy further on. Admitted says that the run no longer looks at them.
 	refuters sync.Map
 	admitted atomic.Bool
-	// vouched is set by [Disk.Vouch].
+	// vouched is set by [Disk.Vouch] and [Disk.vouchedByMount].
 	vouched atomic.Bool
 	// going is set by [Disk.AwaitTurn].
 	going atomic.Bool
@@ -63,9 +68,15 @@ func Open(local *member.Local, view *member.View, cfg Config) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	if markPrecedes(cfg.FS, cfg.Dir, contacts.saved.Run) {
+		return nil, fmt.Errorf("open %s: %w", cfg.Dir, ErrOverlaid)
+	}
 	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), contacts: contacts, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
+	if disk.inner = NewAnchor(Machine{FS: cfg.FS, Dir: path.Join(cfg.Dir, anchorDir), Boot: cfg.Machine.Boot}, local.Self.ID, local.Log); disk.stayedMounted() {
+		disk.mountedWith = contacts.saved.Nodes
+	}
 	disk.doubt.Store(new(disk.findDoubt()))
-	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp) }) }
+	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp); disk.inner.note(stamp) }) }
 	return disk, nil
 }
 

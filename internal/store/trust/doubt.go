@@ -131,6 +131,9 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 	if !disk.view.Serving() {
 		disk.claimSeats(c)
 	}
+	if disk.vouchedByMount(c) {
+		disk.vouched.Store(true)
+	}
 	for _, m := range disk.fellows(c) { // The answers may tell of further ones.
 		excused := disk.vouched.Load() || gone[m.ID] && (c[0].Copy || disk.admitted.Load() || !disk.needsWordOf(c, m.ID) || disk.gaveWay(m))
 		if !excused && !slices.ContainsFunc(c, func(a Account) bool { return a.Member.ID == m.ID }) {
