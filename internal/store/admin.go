@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/rebuild"
 )
@@ -41,6 +44,8 @@ type Status struct {
 	Warning string `json:"warning,omitempty"`
 	// Splitting says that the node is ready but for its shards, which it cannot check until the groups have split.
 	Splitting bool `json:"splitting,omitempty"`
+	// Lowest is the version of the store's oldest node. Nodes before version 6 leave it out.
+	Lowest uint32 `json:"lowest,omitempty"`
 	// Members maps the name of each node of the store to its peer address.
 	Members map[string]string `json:"members,omitempty"`
 }
@@ -68,6 +73,18 @@ func (a *Admin) call(ctx context.Context, addr, path string, args, reply any) er
 func (a *Admin) Status(ctx context.Context, addr string) (s Status, err error) {
 	err = a.call(ctx, addr, statusPath, nil, &s)
 	return s, err
+}
+
+// Lowest returns a version that all the store's nodes have, as the first that answers tells it.
+func (a *Admin) Lowest(ctx context.Context, addrs iter.Seq[string]) (_ version.Version, known bool) {
+	for addr := range addrs {
+		call, cancel := context.WithTimeout(ctx, 2*time.Second)
+		s, err := a.Status(call, addr)
+		if cancel(); err == nil && s.State != Left {
+			return version.Of(s.Lowest), true
+		}
+	}
+	return 0, false
 }
 
 // Remove asks the node at addr to start taking the member called name out of the store.

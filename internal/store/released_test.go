@@ -10,13 +10,19 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/store/member"
 )
 
 // The archive holds three disks that commit ddd961b wrote, and must never be written again.
 // Node 2 had been wiped and rebuilt, and node 1 was down for the last seven writes.
-func TestReleasedDisksOpenWhole(t *testing.T) {
+func releasedCluster(t *testing.T) *cluster {
 	const subnet = "127.77.77."
 	root := t.TempDir()
 	if out, err := exec.Command("tar", "-C", root, "-xzf", "testdata/first-release.tar.gz").CombinedOutput(); err != nil {
@@ -24,14 +30,55 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 	}
 	t.Parallel() // Not before: until it executes, the child holds the ports of nodes that other tests restart.
 	c := newCluster(t, 3, onDisk)
-	var log syncBuffer
 	for i, n := range c.nodes {
 		dial := n.env.dial
 		n.env.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			return dial(ctx, network, strings.Replace(addr, subnet, c.subnet, 1))
 		}
-		n.cfg.Dir, n.cfg.Log = filepath.Join(root, n.cfg.Name), log.logger()
+		n.cfg.Dir = filepath.Join(root, n.cfg.Name)
 		n.cfg.PeerAdvertise = fmt.Sprint(subnet, i+1, ":9901")
+	}
+	return c
+}
+
+func TestAStoresVersionWaitsForItsClusters(t *testing.T) {
+	c := releasedCluster(t)
+	stamp := func() (format int) {
+		c.waitReady()
+		c.shutDown(0)
+		db := must(openMeta(c.nodes[0].cfg, vfs.Default))
+		format = must(member.BeginRun(db, c.nodes[0].cfg.Name)).Format
+		must(0, db.Close())
+		c.start(0)
+		return format
+	}
+	c.start(0)
+	c.start(2)
+	c.put(0, format.SerialKey, []byte("1"))
+	c.start(1)
+	c.eventually("hear of the last upgrade", func() error {
+		if s, err := c.status(0); s.Lowest != uint32(version.Current) {
+			return errors.Join(errors.New("a node is old"), err)
+		}
+		return nil
+	})
+	if time.Sleep(time.Second); stamp() != version.Disk.Stamp(version.Oldest) {
+		t.Fatal("it has risen before the cluster's")
+	}
+	c.put(1, version.Key, fmt.Append(nil, version.Current))
+	c.eventually("rise", func() error {
+		if stamp() != version.Disk.Stamp(version.Current) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}
+
+func TestReleasedDisksOpenWhole(t *testing.T) {
+	c := releasedCluster(t)
+	var log syncBuffer
+	for i, n := range c.nodes {
+		n.cfg.Log = log.logger()
 		c.start(i)
 	}
 	c.waitReady()

@@ -44,6 +44,7 @@ func (n *node) upkeep() {
 	every(5*time.Second, n.data.Shed)
 	every(time.Second, n.disk.KeepAnchor)
 	every(time.Second, n.dropAside)
+	every(often, n.raiseVersion)
 	every(time.Second, n.view.KeepAge)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _ = n.registrar.Refresh(n.local.Ctx) })

@@ -40,3 +40,8 @@ Then a revoked token came back, as the leader had read the old ones before the w
 If every machine is from the snapshots or empty, each has the very bytes that a power cut at that time would have left it. The store must serve unattended after that, so no rule can close it; only deleting `mark` tells it.
 
 **Tests.** `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery` has a story for each witness alone. `TestAWitnessClosesOnlyAStoreThatHasNeverHadItsPulse` has the rule.
+
+## A second upgrade closed a sound store
+
+A model as tester upgraded the controllers, took them back, and recovered a backup with version 5. The next upgrade closed the store, since the index still had a pulse and that recovery had not written `recovered`.
+Witnesses are now told only once the cluster's version is 6 (`TestAnOldStoreNodeHoldsTheClustersVersion`). So during an upgrade only the leader's memory is one.

@@ -22,6 +22,8 @@ type fakeStores struct {
 	leaving bool
 	// issued is when the bundle of s2 was.
 	issued int64
+	// lowest is the version of the older.
+	lowest uint32
 }
 
 func (c *cluster) addStores() *fakeStores {
@@ -32,7 +34,7 @@ func (c *cluster) addStores() *fakeStores {
 		mux := http.NewServeMux()
 		mux.Handle("/admin/status", peer.Handle(func(context.Context, struct{}) (status store.Status, _ error) {
 			s.with(func() {
-				status = store.Status{Name: name, State: store.Ready, Issued: s.issued, Members: maps.Clone(s.members)}
+				status = store.Status{Name: name, State: store.Ready, Issued: s.issued, Lowest: s.lowest, Members: maps.Clone(s.members)}
 				if s.members[name] == "" { // Another machine answers there, so the node counts as down.
 					status.Name = ""
 				} else if name == "s2" && s.leaving {

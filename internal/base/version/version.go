@@ -3,7 +3,7 @@
 // A build reads the stored data of every version up to [Current], and works beside nodes from [Oldest] on.
 // It writes only what the cluster's version allows. That is the highest which all nodes have had at once,
 // and it never falls. The leader keeps it for workers, controllers and gateways; the store, which also
-// runs without them, keeps its own in its roster.
+// runs without them, keeps its own in its roster. The first waits for the store's nodes too, and the second for the first.
 //
 // A field that an older node may pass over without harm needs no version.
 package version
@@ -22,6 +22,9 @@ const (
 	// Current is this build's.
 	Current Version = 6
 )
+
+// Key is the object in which Stet's own store is told the cluster's version, in decimal.
+const Key = "control/version"
 
 // Named is the first version in which a frame names its codec and key, and an extent its layout.
 const Named Version = 5

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/e2b"
 	"github.com/stet-run/stet/internal/control/front"
@@ -32,6 +34,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
+	ownstore "github.com/stet-run/stet/internal/store"
 )
 
 // Config describes one controller.
@@ -145,6 +148,13 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
 			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Keys: keys, Dir: config.Dir, Revocations: revocations,
 		},
+	}
+	if len(config.StorePeers) > 0 {
+		admin := ownstore.NewAdmin(config.Identity.ClientTLS(pki.Store))
+		defer admin.Close()
+		self.leader.LowestInStore = func(ctx context.Context) (version.Version, bool) {
+			return admin.Lowest(ctx, maps.Values(config.StorePeers))
+		}
 	}
 
 	l, err := rpc.Listen(ctx, config.Listen, rpc.Thin)

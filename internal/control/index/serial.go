@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 // An index from a backup of etcd lists leases that have been closed, and wishes that have been granted or revoked.
@@ -18,7 +19,7 @@ import (
 // A leader acts only once one of them has vouched for its index, and empties one that is behind.
 
 const (
-	serialObject = "control/serial"
+	serialObject = format.SerialKey
 	// serialRest spaces the writes of serialObject.
 	serialRest = 200 * time.Millisecond
 	// serialTimeout bounds a read of it. A write has twice that.

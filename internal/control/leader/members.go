@@ -25,6 +25,9 @@ type Members struct {
 	known map[string]*presence
 	// lastGateway is from the store, and stands in while no gateway is a member.
 	lastGateway index.Member
+	// lowestInStore is the version of the store's oldest node. StoreHeard says that one has told it in this term.
+	lowestInStore version.Version
+	storeHeard    bool
 }
 
 type presence struct {
@@ -37,7 +40,10 @@ type presence struct {
 }
 
 func newMembers(t *Term, stored []index.Member) *Members {
-	ms := &Members{t: t, known: map[string]*presence{}}
+	ms := &Members{t: t, known: map[string]*presence{}, lowestInStore: version.Current}
+	if len(stored) > 0 && t.config.LowestInStore != nil { // A new cluster waits for no answer.
+		ms.lowestInStore = version.Oldest
+	}
 	for _, m := range stored {
 		ms.known[m.Name] = &presence{Member: m}
 	}
@@ -81,7 +87,7 @@ func (ms *Members) lowestVersionLocked() version.Version {
 	if len(ms.unheardVotersLocked()) > 0 {
 		return version.Oldest
 	}
-	lowest := version.Current
+	lowest := min(version.Current, ms.lowestInStore)
 	for _, m := range ms.known {
 		lowest = min(lowest, version.Of(m.Version))
 	}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
@@ -43,9 +44,7 @@ func (t *Term) witnessStore() {
 		case err == nil:
 			t.pulse.Store(&next)
 			rest, unheeded = pulseRest, 0
-			// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
-			_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(next)})
-			t.receipt.Store(&receipt{next, next.Receipt(t.config.StoreKey.Secret)}) // Only now, so that the next leader doubts none.
+			t.notePulse(next)
 		case !errors.Is(err, recovery.ErrWentBack):
 		case unheeded < closeTries:
 			if unheeded++; unheeded == 1 {
@@ -59,10 +58,23 @@ func (t *Term) witnessStore() {
 	}
 }
 
-// A receipt is what workers are given for a pulse of this term's.
+// notePulse tells the witnesses, once no node can go back to version 5. That one's recoveries would leave them a pulse which the store lacks.
+func (t *Term) notePulse(beat recovery.Beat) {
+	r := &receipt{beat: beat, own: true}
+	if t.clusterVersion() >= version.Pulses {
+		// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
+		_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(beat)})
+		r.text = beat.Receipt(t.config.StoreKey.Secret) // Only now, so that the next leader doubts none.
+	}
+	t.receipt.Store(r)
+}
+
+// A receipt is what workers are given for a pulse.
 type receipt struct {
 	beat recovery.Beat
 	text string
+	// own says that this term has made the pulse.
+	own bool
 }
 
 // lastReceipt has no text before the term's first pulse.
@@ -93,7 +105,7 @@ func (t *Term) heedReceipt(ctx context.Context, shown string) (next string, _ er
 			t.misledAt.Store(t.pulse.Load())
 		}
 		return "", connect.NewError(connect.CodeUnavailable, err)
-	} else if last.text == "" { // The store may have shown the term's first pulse, whose gap is not known yet.
+	} else if !last.own { // The store may have shown the term's first pulse, whose gap is not known yet.
 		return "", connect.NewError(connect.CodeUnavailable, errors.New("the leader has yet to raise the store's pulse"))
 	}
 	return last.text, nil

@@ -55,6 +55,8 @@ type Config struct {
 	Revocations     revocation.Lists
 	// OwnStore says that Store is Stet's own.
 	OwnStore bool
+	// LowestInStore, unless nil, asks for the version of that store's oldest node.
+	LowestInStore func(context.Context) (_ version.Version, known bool)
 	// StoreKey signs grants.
 	StoreKey pki.StoreKey
 	// Keys are the cluster's, and those of Repo.
@@ -183,6 +185,8 @@ func (t *Term) Run(reread func(context.Context) error) error {
 	go reaper{t}.run()
 	go t.notes.compareAll()
 	go t.keepHolds()
+	go t.tellStoreVersion()
+	go t.Members.awaitStoreNodes()
 	go t.Members.keepGateway()
 	go t.Members.confineWorkers()
 	go t.Keys.maintain()

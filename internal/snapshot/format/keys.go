@@ -90,3 +90,6 @@ const (
 	LostPrefix = "lost/"
 	LossesKey  = "losses"
 )
+
+// SerialKey holds the count of writes to the controllers' index. Those of every version keep it.
+const SerialKey = "control/serial"

@@ -155,7 +155,7 @@ func (reg *Registrar) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 
 // Dismiss forgets the members that have finished leaving.
 func (reg *Registrar) Dismiss() {
-	if !reg.steward() {
+	if !reg.Steward() {
 		return
 	}
 	for _, m := range reg.view.Roster().Members {
@@ -224,14 +224,14 @@ func (reg *Registrar) MarkAway() {
 	}
 }
 
-// steward reports whether this node leads the roster's group, and so makes the changes that any one node can.
-func (reg *Registrar) steward() bool {
+// Steward reports whether this node leads the roster's group, and so makes the changes that any one node can.
+func (reg *Registrar) Steward() bool {
 	return reg.local.Host.Report(reg.view.GroupOf(catalog.RosterKey)).Leads()
 }
 
 // Rebalance moves groups if the nodes' room has come to call for that.
 func (reg *Registrar) Rebalance() {
-	if r := reg.view.Roster(); !reg.steward() || r.Measured(reg.view.room(r)).Rebalanced() == nil {
+	if r := reg.view.Roster(); !reg.Steward() || r.Measured(reg.view.room(r)).Rebalanced() == nil {
 		return
 	}
 	reg.amendOrWarn((*roster.Roster).Rebalanced)

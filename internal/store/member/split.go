@@ -95,7 +95,7 @@ func (reg *Registrar) Split(seats int) {
 			steps.Go(commit)
 		}
 	}
-	if reg.steward() && reg.nextSplit(r, seats) != nil {
+	if reg.Steward() && reg.nextSplit(r, seats) != nil {
 		reg.amendOrWarn(func(r *roster.Roster) *roster.Roster { return reg.nextSplit(r, seats) })
 	}
 }

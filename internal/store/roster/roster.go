@@ -74,7 +74,7 @@ type Roster struct {
 	Splitting bool `cbor:",omitempty"`
 	// Repeats counts the last doublings that some must make again, since a recovery.
 	Repeats int `cbor:",omitempty"`
-	// Level is the highest that all members have had at once. See [Roster.Format].
+	// Level is one that all members have had at once. See [Roster.Format].
 	Level uint32 `cbor:",omitempty"`
 	// Founded is in Unix milliseconds, or zero for a store that is older than this field.
 	Founded int64 `cbor:",omitempty"`
@@ -88,13 +88,29 @@ type Overflow struct {
 
 // Found returns the first roster of a store. Equal arguments give equal rosters.
 func Found(store uint64, founders []Member, groups int) *Roster {
-	r := (&Roster{Store: store, Founders: founders, Members: founders}).changed(func(*Roster) {})
+	r := (&Roster{Store: store, Founders: founders, Members: founders}).changed(func(r *Roster) { r.Level = r.lowestLevel() })
 	r.Placement = placeFirst(groups, r.Members)
 	return r
 }
 
 // Format returns the store's version. Nodes write nothing newer, and shun any node that is older.
 func (r *Roster) Format() version.Version { return version.Of(r.Level) }
+
+func (r *Roster) lowestLevel() uint32 {
+	return slices.MinFunc(r.Members, func(a, b Member) int { return cmp.Compare(a.Level, b.Level) }).Level
+}
+
+// Lowest returns the version of the oldest member.
+func (r *Roster) Lowest() version.Version { return version.Of(r.lowestLevel()) }
+
+// Raised returns a roster with that version, or with limit if that is lower. It returns nil if that would be no rise.
+func (r *Roster) Raised(limit version.Version) *Roster {
+	to := min(r.Lowest(), limit)
+	if to <= r.Format() {
+		return nil
+	}
+	return r.changed(func(r *Roster) { r.Level = uint32(to) })
+}
 
 // First returns the roster that r's store began with.
 func (r *Roster) First() *Roster {
@@ -244,7 +260,6 @@ func (r *Roster) changed(change func(*Roster)) *Roster {
 	maps.Copy(n.Former, r.Former)
 	change(&n)
 	slices.SortFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	n.Level = max(n.Level, slices.MinFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Level, b.Level) }).Level)
 	return &n
 }
 
