@@ -9,7 +9,8 @@ An independent tester suspected it.
 **Fix:** an admin's `Check` without a name, which was an invalid argument, reports those heads by ID. `fsck` without names asks that too, and fails until each is put back or deleted.
 
 **In `ls` too.** A model as tester found that `ls` and `inspect` still denied the actor. Most damage leaves the name legible, so the leader now takes it from the damaged bytes, only to report: the actor is listed last, as `unreachable`, and other calls name the damage
-(`TestANewIndexListsAnActorWhoseDamagedHeadShowsItsName`). If the name is gone too, no call says any more that a name certainly does not exist.
+(`TestANewIndexListsAnActorWhoseDamagedHeadShowsItsName`). If the name is gone too, no call says any more that a name certainly does not exist, and an admin's list has it as `damaged-ID`.
+Its tenant's list cannot: two clusters that differ only in whose actor it was have the same heads after that damage, and showing it to all would tell each tenant of another's actor (`TestKnownATenantsListLacksAnActorWithoutAName`).
 
 **Test:** `TestAHeadThatIsTooDamagedForANewIndexIsReported`.
 

@@ -146,17 +146,23 @@ func TestAHeadThatIsTooDamagedForANewIndexIsReported(t *testing.T) {
 	must(c.store.Put(c.ctx, "heads/"+id, []byte("{}"), blob.Condition{}))(t)
 	c.start("c1")
 	c.awaitReady()
-	equal(t, len(collect(t, c.List(c.ctx))), 0)
+	listed := collect(t, c.List(c.ctx))
+	equal(t, len(listed), 1)
+	equal(t, listed[0].Name+" "+listed[0].State, "damaged-"+id+" unreachable")
 	problems := must(c.Check(c.ctx, ""))(t).Problems
 	equal(t, len(problems), 1)
 	contains(t, problems[0], id)
 	acme, _, _ := c.tenant("acme")
+	equal(t, len(collect(t, acme.List(c.ctx))), 0)
 	if told := must(acme.Check(c.ctx, ""))(t).Problems; len(told) != 1 || strings.Contains(told[0], id) {
 		t.Errorf("a tenant is told %q", told)
 	}
 
 	must(c.store.Put(c.ctx, "heads/"+id, whole, blob.Condition{}))(t)
-	c.eventually("it is listed again", func() bool { return len(collect(t, c.List(c.ctx))) == 1 })
+	c.eventually("it is listed again", func() bool {
+		listed := collect(t, c.List(c.ctx))
+		return len(listed) == 1 && listed[0].Name == "a"
+	})
 	equal(t, len(must(c.Check(c.ctx, ""))(t).Problems), 0)
 }
 

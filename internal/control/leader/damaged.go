@@ -11,7 +11,7 @@ import (
 
 // This file keeps actors in sight that have no record, because their heads were damaged when the index was rebuilt.
 
-// A DamagedActor is such a one whose head still shows a name. It is the error of every call for that name, and a [format.ErrCorrupt].
+// A DamagedActor is such a one, under the name that its head still shows or else as damaged-ID. It is the error of every call for that name, and a [format.ErrCorrupt].
 type DamagedActor struct{ ID, Name string } //nolint:errname // It is listed too.
 
 func (a DamagedActor) Error() string {
@@ -20,13 +20,13 @@ func (a DamagedActor) Error() string {
 
 func (DamagedActor) Unwrap() error { return format.ErrCorrupt }
 
-// DamagedActors returns them, and counts the damaged heads that show no name.
+// DamagedActors returns them, and counts those whose heads show no name.
 func (s State) DamagedActors() (named []DamagedActor, nameless int) {
 	for id := range s.Damaged() {
 		if name, ok := s.t.Heads.damagedNames.Load(id); ok {
 			named = append(named, DamagedActor{id, name.(string)})
 		} else {
-			nameless++
+			named, nameless = append(named, DamagedActor{id, "damaged-" + id}), nameless+1
 		}
 	}
 	return named, nameless
