@@ -23,7 +23,20 @@ These had become usual tests that assert the fault. Those stay, as they show tha
 | A killed tracer fails a wait | The kernel lets the thread go before its call can be set to restart. |
 | A new `RLIMIT_CPU` counts from the last restore | [Two programs can mean opposite things by one call](bugs/processor-limit.md). |
 | A host's shortage takes commands first | [No score applies within a group alone](bugs/killed-for-memory.md). A cgroup for commands is left to try. |
-| Two controllers from backups leave no quorum | [They can also crash](bugs/controllers-from-backups-crash.md). |
+
+## The store's tests that wait for an operator
+
+Four fault tests had come to excuse a rebooted node beside an absent or empty one, or to vouch for it. That very story cannot be unaided again.
+Nodes A and B are rebooted, and C is empty. If A is a snapshot and C only lacks its volume, all three have the same bytes, and serving would deny what A and C had committed. `TestAStartWithoutAVolumeVouchesForNoDisk` forbids that.
+
+Each test now also makes its old demand, with no operator and no excuse, in the nearest story where that is safe.
+
+| Test | Unaided |
+|---|---|
+| `TestLinearizableUnderFaults` | The same faults and seeds, with crashes that drop the same unsynced writes. It must serve through each. |
+| `TestAcknowledgedWritesSurvivePowerLoss` | All reboot and return; all crash, and one is wiped |
+| `TestGroupsSplitThroughFaults` | A wipe overtakes a crash |
+| `TestAPowerCutWaitsForEveryDiskOrAnOperator` | The third disk returns |
 
 ## Testers' cases that no longer run
 

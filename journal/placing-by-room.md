@@ -14,7 +14,7 @@ On 12 nodes, the first node to return to a lost zone filled up, and `run` was re
 - In such a group a node of the third zone is the *arbiter*: it votes and keeps the catalog. One of the two holders in the doubled zone has a Raft learner.
   So the repair, the audit and the check of a commit's holders needed no new mechanism. `Steer` gained one step, `Demote`, and a zone's first node to return moves no blob but its own share.
 - An arbiter takes uploads while a holder is silent or stuck. It deletes a blob only once all three holders, asked just then, have had every blob as of the index at which it read its catalog.
-- If the first two copies lie in one zone, the answer waits for the other zone's holder while that is sound and has room, for 10 s at most. No test makes that holder slow.
+- If the first two copies lie in one zone, the answer waits for the other zone's holder while that is sound and has room, for 10 s at most. `TestAPutToAnOverflowingGroupWaitsForASecondZone` fails without that.
 - A group goes by its second emptiest node, and the store by its fullest group.
 
 `roster.Choose` serves shards: a draw weighted by free room, from the zones that have fewest.

@@ -33,7 +33,7 @@ These were found by reading, before any ran.
 - **Let a request for a vote create an empty replica,** to mend that. The leader's child asks within milliseconds, so usually both followers would be created empty, and then skip founding.
 - **Share a directory of blobs among a family of groups.** A blob could then be deleted only when all of up to 64 groups had disowned it. Hard links would spare large files the copy, but most blobs lie in segments.
   The price is that half of the groups' blobs are copied once for each doubling, and take twice their room meanwhile. So fuller nodes split one group at a time.
-- **An old disk from before the split** would found the child anew, and vote in it with no bar. A disk in doubt now first claims, empty, each seat that its fellows say it has. No test fails without that.
+- **An old disk from before the split** would found the child anew, and vote in it with no bar. A disk in doubt now first claims, empty, each seat that its fellows say it has. `TestADiskFromBeforeASplitElectsNobodyWhoIsBehind` gets two histories without that.
 
 A client that has not heard of the split sends commits whose keys lie in two groups. The node then does them in turn, and gives each deletion its own group's guard.
 A child [inherits its guard](bugs/deletions-without-a-guard.md) before its first deletion.
@@ -57,7 +57,7 @@ Three things broke. Each has a test in `split_test.go`, whose first form failed 
   Looking under the parent on the child's nodes is not enough, as the two are placed apart as soon as a node joins. The parent's nodes are now asked, and first.
 - **A recovery refused the whole store,** with "no node has a copy of group 8". A survivor that is slow or rebooted takes its seat in the child empty, and waits for a snapshot. If the two others are lost then, only the parent's frozen part is left.
   The recovery now founds the child from that, under a new ID, once the first seats can form no quorum. It also looks again after it has forced the parents, whose logs may have held a `Split`, so it need not be run twice.
-  That second part has no test: it was tried four times, with a `Split` that was made to take 0.4 s.
+  `TestRebuildFromASurvivorWhoseLogsEndWithSplits` fails without that second part.
 - **Full nodes did not take turns.** Twelve nodes at 65% went to 98%, and the store refused new actors. Leaders on different nodes all saw a free turn at once, and the next turn began while the released blobs still lingered.
   Now the lowest group goes first, and a turn lasts until its blobs are deleted: 70% at most, for a split of 25 s in place of 3. A pause between turns would have been simpler, but holds on no slow disk. Small blobs give their room back only at a compaction.
 

@@ -243,7 +243,7 @@ func TestBadBitsInOneGroupAtThreeStatesLoseNothing(t *testing.T) {
 	rewrite(beside[10])
 	// Node 1 gets the state of before a last write, as a crash can leave it. Its log has that write.
 	c.shutDown(1)
-	earlier, space := must(openMeta(c.nodes[1].cfg, c.copyDisk(1))), []byte(catalog.SpaceOf(3))
+	earlier := must(openMeta(c.nodes[1].cfg, c.copyDisk(1)))
 	defer earlier.Close()
 	c.start(1)
 	rewrite(beside[11])
@@ -252,8 +252,7 @@ func TestBadBitsInOneGroupAtThreeStatesLoseNothing(t *testing.T) {
 	for i, n := range c.nodes {
 		db := must(openMeta(n.cfg, n.disk))
 		if i == 1 {
-			must(0, db.DeleteRange(space, record.After(space), nil))
-			must(0, record.Scan(earlier, space, func(key, value []byte) error { return db.Set(slices.Concat(space, key), value, nil) }))
+			rewind(db, earlier, 3)
 		}
 		must(0, errors.Join(db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), db.Close()))
 		c.flip(i, metaDir, objects[beside[1+3*i]][6000:])

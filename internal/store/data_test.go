@@ -155,7 +155,21 @@ func TestMissingCopiesAreRestored(t *testing.T) {
 }
 
 // Each round cuts the power of all nodes in the middle of writes, and keeps only two of them.
+// Each ending drops unsynced writes on all disks. Only beside an empty one does a reboot need an operator.
 func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
+	t.Parallel()
+	t.Run("of the machines", func(t *testing.T) {
+		losePower(t, (*cluster).powerOff, func(c *cluster, _ int) { c.each(c.start) })
+	})
+	t.Run("of the disks, and one is lost", func(t *testing.T) {
+		losePower(t, (*cluster).crash, func(c *cluster, lost int) { c.wipe(lost); c.each(c.start) })
+	})
+	t.Run("of the machines, and a disk is lost", func(t *testing.T) {
+		losePower(t, (*cluster).powerOff, func(c *cluster, lost int) { c.wipe(lost); c.each(c.start); c.vouch((lost+1)%3, (lost+2)%3) })
+	})
+}
+
+func losePower(t *testing.T, end func(*cluster, *rand.Rand, ...int), begin func(c *cluster, lost int)) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	rng := rand.New(rand.NewPCG(1, 2))
@@ -193,13 +207,9 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 			}
 			return nil
 		})
-		c.powerOff(rng, 0, 1, 2)
+		end(c, rng, 0, 1, 2)
 		wg.Wait()
-		c.wipe(round % 3) // Any two disks have them all.
-		for i := range 3 {
-			c.start(i)
-		}
-		c.vouch((round+1)%3, (round+2)%3)
+		begin(c, round%3) // Any two disks have them all.
 		c.expect((round+1)%3, acknowledged)
 		c.waitReady()
 	}

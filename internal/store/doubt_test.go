@@ -152,6 +152,19 @@ func TestAnAnchorIsExactWithoutASync(t *testing.T) {
 // After a power cut of all, one node never returns.
 func TestAPowerCutWaitsForEveryDiskOrAnOperator(t *testing.T) {
 	t.Parallel()
+	t.Run("the disk", func(t *testing.T) { awaitTheThird(t, func(c *cluster) { c.start(2) }) })
+	t.Run("an operator", func(t *testing.T) {
+		awaitTheThird(t, func(c *cluster) {
+			c.wipe(2)
+			c.start(2)
+			c.expectNoAnswer(0, "before0") // Node 1 may be a snapshot, and node 2 without its volume.
+			c.vouch(0, 1)
+		})
+	})
+}
+
+func awaitTheThird(t *testing.T, relieve func(*cluster)) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	objects := c.fill(0, "before", 6)
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), c.all()...)
@@ -163,10 +176,7 @@ func TestAPowerCutWaitsForEveryDiskOrAnOperator(t *testing.T) {
 		c.waitReason(i, "only store-2 can tell whether this disk is an old copy: this machine was restarted, so start each, on an empty directory if")
 	}
 	c.expectNoAnswer(0, "before0")
-	c.wipe(2)
-	c.start(2)
-	c.expectNoAnswer(0, "before0") // Node 1 may be a snapshot, and node 2 without its volume.
-	c.vouch(0, 1)
+	relieve(c)
 	c.waitReady()
 	c.shutDown(2)
 	maps.Copy(objects, c.fill(0, "after", 6))

@@ -158,11 +158,12 @@ func (c *cluster) blobsSince(i int, began []time.Time) (blobs []string) {
 // Two groups become 32 while nodes crash, lose their power together, and come back empty.
 func TestGroupsSplitThroughFaults(t *testing.T) {
 	t.Parallel()
-	t.Run("a wipe follows a reboot", func(t *testing.T) { splitThroughFaults(t, false) })
-	t.Run("a wipe overtakes a reboot", func(t *testing.T) { splitThroughFaults(t, true) })
+	t.Run("a wipe follows a reboot", func(t *testing.T) { splitThroughFaults(t, true, false) })
+	t.Run("a wipe overtakes a reboot", func(t *testing.T) { splitThroughFaults(t, true, true) })
+	t.Run("a wipe overtakes a crash", func(t *testing.T) { splitThroughFaults(t, false, true) })
 }
 
-func splitThroughFaults(t *testing.T, overtaken bool) {
+func splitThroughFaults(t *testing.T, reboot, overtaken bool) {
 	t.Parallel()
 	c, rng := newCluster(t, 3), rand.New(rand.NewPCG(1, 2))
 	for i, n := range c.nodes {
@@ -181,7 +182,15 @@ func splitThroughFaults(t *testing.T, overtaken bool) {
 		func() {},
 		func() { c.crash(rng, 1) },
 		func() { c.powerOff(rng, 0, 1, 2) },
-		func() { c.powerOff(rng, 2); w.progress() },
+		func() {
+			if reboot {
+				c.powerOff(rng, 2)
+			} else {
+				c.waitReady(2) // Until then its doubt from the power cut would outlast the crash.
+				c.crash(rng, 2)
+			}
+			w.progress()
+		},
 		func() {
 			if !overtaken {
 				c.waitJoined(2)
@@ -201,7 +210,7 @@ func splitThroughFaults(t *testing.T, overtaken bool) {
 			}
 		}
 	}
-	if overtaken {
+	if reboot && overtaken {
 		c.vouch(2)
 	}
 	c.waitReady()

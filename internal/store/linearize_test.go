@@ -216,8 +216,12 @@ func (w *workload) check(through int) {
 
 func TestLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
+	for run, size := range []int{3, 5, 3, 5} {
+		reboots, end := run < 2, (*cluster).crash
+		if reboots {
+			end = (*cluster).powerOff
+		}
+		t.Run(fmt.Sprint(size, " nodes, reboots ", reboots), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, size)
 			rng := rand.New(rand.NewPCG(uint64(size), 0))
@@ -227,20 +231,20 @@ func TestLinearizableUnderFaults(t *testing.T) {
 			endure := func(victim int) {
 				time.Sleep(time.Second)
 				w.progressUnless(func() bool {
-					return slices.ContainsFunc(c.all(), func(i int) bool {
+					return reboots && slices.ContainsFunc(c.all(), func(i int) bool {
 						s, _ := c.status(i)
 						return i != victim && s.State != Ready && strings.HasPrefix(s.Reason, "only "+c.nodes[victim].cfg.Name+" can tell")
 					})
 				})
 			}
 			faults := []func(victim int){
-				func(i int) { c.powerOff(rng, i); endure(i); c.start(i) },
-				func(i int) { c.powerOff(rng, i); c.start(i) },
+				func(i int) { end(c, rng, i); endure(i); c.start(i) },
+				func(i int) { end(c, rng, i); c.start(i) },
 				func(i int) { c.isolate(i); endure(i); c.reconnect(i) },
 				func(i int) { c.setCut(i, (i+1)%size, true); endure(i); c.reconnect(i) },
 				func(i int) { c.waitReady(); c.wipe(i); c.start(i); c.waitReady() },
 				func(int) {
-					c.powerOff(rng, c.all()...)
+					end(c, rng, c.all()...)
 					for i := range size {
 						c.start(i)
 					}

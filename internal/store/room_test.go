@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -35,14 +36,20 @@ func (s sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 type twelve struct {
 	*cluster
 	objects map[string][]byte
+	// copies, unless it is over, refuses large blobs in zone 1.
+	copies *refusal
 }
 
 func startTwelve(t *testing.T, fill float64) twelve {
 	const groups, each, size = 48, 2, blobdir.Small
-	c := twelve{newCluster(t, 12), map[string][]byte{}}
+	c := twelve{newCluster(t, 12), map[string][]byte{}, &refusal{under: "/node/data/tmp/"}}
+	c.copies.over.Store(true)
 	for i, n := range c.nodes {
 		n.cfg.Zone, n.cfg.Groups, n.env.awayAfter = fmt.Sprint("zone-", i%3), groups, 4*time.Second
-		n.env.fs = sizedFS{n.disk, n, int64(groups * each * size * roster.Copies / 12 / fill)}
+		if i%3 == 1 {
+			c.copies.on(n)
+		}
+		n.env.fs = sizedFS{n.env.fs, n, int64(groups * each * size * roster.Copies / 12 / fill)}
 		c.start(i)
 	}
 	c.waitReady()
@@ -104,6 +111,44 @@ func (c twelve) settle(overflowing bool) {
 		return nil
 	})
 	c.expect(1, c.objects)
+}
+
+// The object's group has two holders in zone 2, and its third is slow.
+func TestAPutToAnOverflowingGroupWaitsForASecondZone(t *testing.T) {
+	c := startTwelve(t, 0.5)
+	for _, i := range []int{3, 6, 9} {
+		c.shutDown(i)
+	}
+	c.settle(true)
+	held, key := map[string]bool{}, ""
+	for i := 2; i < len(c.nodes); i += 3 {
+		for _, name := range c.blobs(i) {
+			for n := 0; held[name] && key == ""; n++ {
+				if path.Dir(name) == fmt.Sprint("/node/data/", blob.GroupOf(fmt.Sprint("stet/late", n), c.nodes[0].cfg.Groups)) {
+					key = fmt.Sprint("late", n)
+				}
+			}
+			held[name] = true
+		}
+	}
+	c.copies.over.Store(false)
+	ctx, s3, early := c.t.Context(), c.nodes[1].s3, make(chan bool, 1)
+	go func() {
+		for err := error(nil); ctx.Err() == nil && !errors.Is(err, blob.ErrPrecondition); {
+			began := time.Now()
+			if _, err = s3.Put(ctx, key, content(1, blobdir.Small), blob.Condition{Absent: true}); err == nil {
+				early <- !c.copies.over.Load() && time.Since(began) < 10*time.Second // It waits no longer.
+				return
+			}
+		}
+		early <- false
+	}()
+	c.eventually("commit", func() error { _, _, err := s3.Get(ctx, key); return err })
+	time.Sleep(300 * time.Millisecond)
+	if c.copies.over.Store(true); <-early {
+		c.t.Error("a put was acknowledged while only one zone had it")
+	}
+	c.eventually("delete", func() error { return s3.Delete(ctx, key) })
 }
 
 func TestTheFirstNodeThatReturnsToAZoneTakesOnlyItsShare(t *testing.T) {
