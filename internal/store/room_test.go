@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"path"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -29,11 +30,8 @@ const (
 
 // serveLog answers also before etcd has started.
 func (db *DB) serveLog(w http.ResponseWriter, r *http.Request) {
-	var a logAccount
-	index, err := strconv.ParseUint(r.FormValue("index"), 10, 64)
-	if err == nil && db.hasLog() {
-		a, err = db.tail.Load().account(index)
-	}
+	index, _ := strconv.ParseUint(r.FormValue("index"), 10, 64) // Any will do.
+	a, err := db.ownAccount(index)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -41,41 +39,64 @@ func (db *DB) serveLog(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(a) // The caller has gone.
 }
 
+func (db *DB) ownAccount(index uint64) (logAccount, error) {
+	if !db.hasLog() {
+		return logAccount{}, nil
+	}
+	return db.tail.Load().account(index)
+}
+
+var errUnknownPath = errors.New("the peer does not know that path")
+
 // askPeer decodes the answer at a URL.
-func (db *DB) askPeer(ctx context.Context, url string, answer any) bool {
+func (db *DB) askPeer(ctx context.Context, url string, answer any) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return false
+		return err
 	}
 	resp, err := db.config.Client.Do(req)
 	if err != nil {
 		if resp, err = db.config.Client.Do(req); err != nil { // The first may have met a connection to an earlier run.
-			return false
+			return err
 		}
 	}
 	defer resp.Body.Close()
-	return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(answer) == nil
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(resp.Body).Decode(answer)
+	case http.StatusNotFound:
+		return errUnknownPath
+	}
+	return errors.New(resp.Status)
 }
 
-// askLogs returns the accounts of those who answer, by their peer URLs.
-func (db *DB) askLogs(ctx context.Context, peers []string, index uint64) map[string]logAccount {
+// askLogs returns the accounts by their peer URLs, and those who should have given one.
+func (db *DB) askLogs(ctx context.Context, peers []string, index uint64) (accounts map[string]logAccount, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	accounts := map[string]logAccount{}
+	accounts = map[string]logAccount{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, peer := range peers {
 		calls.Go(func() {
 			var a logAccount
-			if db.askPeer(ctx, fmt.Sprint(peer, logPath, "?index=", index), &a) {
-				mu.Lock()
-				defer mu.Unlock()
+			var err error
+			if peer == db.peerURL() {
+				a, err = db.ownAccount(index)
+			} else {
+				err = db.askPeer(ctx, fmt.Sprint(peer, logPath, "?index=", index), &a)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				accounts[peer] = a
+			} else if !errors.Is(err, errUnknownPath) {
+				silent = append(silent, peer)
 			}
 		})
 	}
 	calls.Wait()
-	return accounts
+	return accounts, silent
 }
 
 // A standing is how the members' logs bear on the last entry that one of them has committed.
@@ -86,9 +107,11 @@ type standing struct {
 	rivals []string
 	// stranded says that most are rivals or have no log.
 	stranded bool
+	// unknown says that the member has not told of its log.
+	unknown bool
 }
 
-// compareLogs returns the standing of each member that answers, by its peer URL.
+// compareLogs returns the standing of each member of this version, by its peer URL.
 func (db *DB) compareLogs(ctx context.Context, etcd *etcdserver.EtcdServer) map[string]standing {
 	var members []string
 	for _, m := range etcd.Cluster().Members() {
@@ -97,11 +120,14 @@ func (db *DB) compareLogs(ctx context.Context, etcd *etcdserver.EtcdServer) map[
 	if len(members) < 2 {
 		return nil
 	}
-	first, standings := db.askLogs(ctx, members, 0), map[string]standing{}
+	standings := map[string]standing{}
+	first, silent := db.askLogs(ctx, members, 0)
 	for peer, own := range first {
 		var s standing
 		lacking, blank := 0, 0
-		for other, a := range db.askLogs(ctx, slices.Collect(maps.Keys(first)), own.Committed.Index) {
+		accounts, missed := db.askLogs(ctx, slices.Collect(maps.Keys(first)), own.Committed.Index)
+		silent = append(silent, missed...)
+		for other, a := range accounts {
 			if a.Last == 0 {
 				blank++
 			}
@@ -118,18 +144,21 @@ func (db *DB) compareLogs(ctx context.Context, etcd *etcdserver.EtcdServer) map[
 		s.forgotten, s.stranded = 2*lacking > len(members), 2*(blank+len(s.rivals)) > len(members)
 		standings[peer] = s
 	}
+	for _, peer := range silent {
+		standings[peer] = standing{unknown: true}
+	}
 	return standings
 }
 
-// unlessDisputed refuses Raft's streams and messages if their sender is a rival, or while a member has a forgotten entry.
+// unlessDisputed refuses Raft's streams and messages if their sender is or may be a rival, or while a member has a forgotten entry.
 // Each member's handler takes what the others post, and writes the streams that they open, so both ways are closed.
 func (db *DB) unlessDisputed(etcd *etcdserver.EtcdServer, raft http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if sender := r.Header.Get("X-PeerURLs"); sender != "" {
 			self := db.peerURL()
 			for peer, s := range db.compareLogs(r.Context(), etcd) {
-				if s.forgotten || peer == sender && slices.Contains(s.rivals, self) || peer == self && slices.Contains(s.rivals, sender) {
-					http.Error(w, "the controllers' logs are at odds, as some are from backups", http.StatusServiceUnavailable)
+				if s.forgotten || peer == sender && (s.unknown || slices.Contains(s.rivals, self)) || peer == self && slices.Contains(s.rivals, sender) {
+					http.Error(w, "the controllers' logs may be at odds, as if some are from backups", http.StatusServiceUnavailable)
 					return
 				}
 			}

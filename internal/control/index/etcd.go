@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -95,7 +96,7 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 			chans.Signal(outdated.found)
 		}
 	}()
-	stop := func() {
+	stop := sync.OnceFunc(func() {
 		logging.Level.SetLevel(zap.FatalLevel) // Etcd reports its own closing as an error.
 		closed := make(chan struct{})
 		go func() {
@@ -107,7 +108,7 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 		case <-closed:
 		case <-outdated.stuck:
 		}
-	}
+	})
 	// await returns nil once ready is closed, and otherwise why etcd cannot go on.
 	await := func(ready <-chan struct{}) error {
 		select {
@@ -121,6 +122,7 @@ func (db *DB) openEtcd(ctx context.Context, group *errgroup.Group) (func(), erro
 				return errors.New("etcd has stopped: see the log above")
 			}
 		}
+		stop() // First, since the others let Raft talk to one that has no log.
 		return cmp.Or(db.leaveMark(outdatedMark), ErrOutdated)
 	}
 	if err = await(e.Server.ReadyNotify()); err == nil {

@@ -71,7 +71,7 @@ func (db *DB) superseded(ctx context.Context) bool {
 // awaitedBy reports whether the etcd at a peer address has seen most members start, and not this one.
 func (db *DB) awaitedBy(ctx context.Context, address string) bool {
 	var members []membership.Member
-	if !db.askPeer(ctx, "https://"+address+"/members", &members) {
+	if db.askPeer(ctx, "https://"+address+"/members", &members) != nil {
 		return false
 	}
 	all := len(members)

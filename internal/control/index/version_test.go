@@ -36,6 +36,10 @@ type founder string
 
 func (f founder) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
+	if r.URL.Path == logPath { // As version 5 does.
+		http.NotFound(w, r)
+		return w.Result(), nil
+	}
 	err := connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, errors.New(string(f)+isNew)))
 	return w.Result(), err
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ func TestADiskIsStampedOnlyOnceEveryMemberIsUpgraded(t *testing.T) {
 		upgraded := r.Members[i]
 		upgraded.Level = uint32(version.Named)
 		r, _ = r.With(upgraded)
+		r = cmp.Or(r.Raised(version.Current), r)
 		saved := errors.Join(err, NewView(&Local{Self: me}, Config{}).saveRoster(db.NewBatch(), r))
 		if me, err = BeginRun(db, "a"); saved != nil || me.Format != want {
 			t.Fatalf("with %d members upgraded, the stamp is %d: %v", i+1, me.Format, saved)
