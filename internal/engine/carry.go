@@ -27,7 +27,8 @@ func (t *Tree) Strand(remotes ...netip.AddrPort) {
 // Stranded returns the far ends of those.
 func (t *Tree) Stranded() []netip.AddrPort { return t.files.Network().Stranded.List() }
 
-// Continue tells the Restore that follows that the actor's own life goes on, so that it answers for what its cut has stranded.
+// Continue tells the Restore that follows that the actor's own life goes on. So it answers for what its cut has stranded,
+// and the relay's note arrives even if no connection does.
 func (t *Tree) Continue() { t.continued = true }
 
 // spillOutput stages the connections' bytes that the state has no room for, and returns the spaces which that takes.
@@ -43,10 +44,14 @@ func (k *capture) spillOutput(to *stage.Stage) (spaces []string, _ error) {
 
 // receiveConnections readies a state's for its restore.
 func (t *Tree) receiveConnections(ctx context.Context, saved *sockets.State, src page.Source) error {
+	network := t.files.Network()
 	if t.continued && saved != nil {
-		t.Strand(saved.Stranded...)
+		if t.Strand(saved.Stranded...); network.Arrive == nil && saved.RelayNote != nil {
+			network.Arrivals = make(chan []sockets.End, 1)
+			network.Arrivals <- []sockets.End{{FD: -1, Note: saved.RelayNote}}
+		}
 	}
-	if a := t.files.Network().Arrive; a == nil || !a.Failover {
+	if a := network.Arrive; a == nil || !a.Failover {
 		return nil
 	}
 	return saved.Unspill(ctx, src)

@@ -31,6 +31,8 @@ type route struct {
 	// asleep says that a request should wake it. However many call wake, one call is under way.
 	asleep bool
 	wake   func()
+	// epoch is the last in which it has run.
+	epoch uint64
 }
 
 // waker returns a function that has the leader wake an actor. The news comes as a route.
@@ -150,7 +152,7 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 }
 
 func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
-	next := &route{tokens: r.Tokens, tenant: r.Tenant, sandboxHash: r.SandboxHash, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
+	next := &route{tokens: r.Tokens, tenant: r.Tenant, sandboxHash: r.SandboxHash, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep, epoch: r.Epoch}
 	if r.Asleep {
 		next.wake = g.waker(ctx, r.Id)
 	}

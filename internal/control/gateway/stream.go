@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -38,6 +39,9 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 		defer anchor.Close()
 		from := &tunnel.Resumption{Port: port, Opened: opened}
 		for at, unheard := p, 0; ; free = g.tunnelsTo(at.Address).Take(owner) {
+			if from.Opened != (tunnel.Instant{}) || anchor.Mode() == tunnel.Durable {
+				probeLong(transport)
+			}
 			err := at.carry(pipe.Context(), anchor, transport)
 			free()
 			if errors.Is(err, tunnel.ErrUnheard) && unheard < repeatedResets {
@@ -57,6 +61,13 @@ func (p *place) open(ctx context.Context, port string) (*tunnel.Pipe, error) {
 	return pipe, nil
 }
 
+// probeLong has keep-alives give up as late as the kernel allows, after half an hour. A worker may take their reset for this gateway's crash.
+func probeLong(transport net.Conn) {
+	if tcp, ok := tunnel.Innermost(transport).(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Count: 127}) // It fails only once the transport is closed.
+	}
+}
+
 // carry runs a stream for as long as the place and the transport last.
 func (p *place) carry(ctx context.Context, end tunnel.End, transport tunnel.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -74,10 +85,12 @@ func (g *gateway) resume(ctx context.Context, actor, stream string, from *tunnel
 	}
 	for began := time.Now(); ctx.Err() == nil; {
 		r := g.route(actor)
-		if r == nil || r.rest != "" || r.asleep {
+		// An instance that a failover has restored without the stream may have fallen asleep before this call reached it.
+		if r != nil && r.asleep && from.Reopens(tunnel.Instant{}, r.epoch) {
+			r.wake()
+		} else if r == nil || r.rest != "" || r.asleep {
 			break
-		}
-		if r.takesRequests(ctx) {
+		} else if r.takesRequests(ctx) {
 			attempt, cancel := context.WithTimeout(ctx, workerTimeout)
 			transport, err := r.place.Resume(attempt, g.tunnelTLS, stream, from)
 			cancel()

@@ -334,3 +334,31 @@ func BenchmarkFreeze(b *testing.B) {
 	}
 	b.ReportMetric(late.Seconds()*1000/float64(b.N), "ms-late")
 }
+
+func TestNoKeepAliveOfAFencedActorLeavesItsHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.admit("one", time.Hour)
+	l := nt.Listen(t, r.world.Outside, ":8")
+	near, err := network.DialFrom(t.Context(), r.ns, "tcp", netip.AddrPortFrom(nt.Public, 8))
+	must(t, err)
+	defer near.Close()
+	far, err := l.Accept()
+	must(t, err)
+	defer far.Close()
+	file, err := far.(*net.TCPConn).File()
+	must(t, err)
+	defer file.Close()
+	arrived := func() uint32 {
+		info, err := unix.GetsockoptTCPInfo(int(file.Fd()), unix.SOL_TCP, unix.TCP_INFO)
+		must(t, err)
+		return info.Segs_in
+	}
+	r.admit("over", -time.Second)
+	before := arrived()
+	must(t, near.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 1}))
+	must(t, near.SetDeadline(time.Now().Add(3*patience)))
+	if _, err := near.Read(make([]byte, 1)); !errors.Is(err, unix.ETIMEDOUT) || arrived() != before {
+		t.Errorf("%d segments have left: %v", arrived()-before, err)
+	}
+}

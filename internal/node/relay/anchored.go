@@ -39,7 +39,7 @@ var (
 // serveLocked waits for calls for a stream, and runs it until it ends or is stopped.
 func (e *egress) serveLocked(a *egressActor, c *anchored, wait time.Duration) {
 	c.conn = &conn{record: c.record, socket: c.socket, free: c.free, end: c.anchor, calls: make(chan net.Conn)}
-	c.mayReturn = func(context.Context) bool { return c.anchor.Mode() == tunnel.Durable } // Until watchOrphans or a later instance ends it.
+	c.mayReturn = func(context.Context, bool) bool { return c.anchor.Mode() == tunnel.Durable } // Until watchOrphans or a later instance ends it.
 	c.start(tunnel.WithBacklogs(e.ctx, e.node.backlogs, c.owner), wait, nil, func(err error) {
 		if errors.Is(err, errJudging) {
 			return

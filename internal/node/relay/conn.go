@@ -117,7 +117,8 @@ type conn struct {
 	// narrow says that it has come beyond maxRoomy.
 	narrow bool
 	// mayReturn, if not nil, is asked at the end of each longPatience whether the peer gets as long again.
-	mayReturn func(context.Context) bool
+	// After a durable connection's gateway has hung up, it is asked after each patience.
+	mayReturn func(ctx context.Context, hungUp bool) bool
 	// passedOver, unless nil, is when its gateway first opened another stream during the present wait.
 	passedOver atomic.Pointer[time.Time]
 	// doomed says that its verdict lets no more output leave.
@@ -253,14 +254,15 @@ func (c *conn) isStopped() bool {
 }
 
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
-	if c.durable && (c.Role != inbound || !hungUp(last)) { // A gateway that has hung up is in reach, and calls again soon or never.
+	doubted := c.durable && c.Role == inbound && hungUp(last) // Its gateway has crashed, or has stopped hearing this worker.
+	if c.durable && !doubted {
 		wait = longPatience
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.passedOver.Store(nil)
 	go func() {
-		for timers.Sleep(ctx, wait) == nil && wait == longPatience && c.mayReturn != nil && c.mayReturn(ctx) {
+		for timers.Sleep(ctx, wait) == nil && c.mayReturn != nil && (wait == longPatience || doubted) && c.mayReturn(ctx, doubted) {
 		}
 		cancel(errAbandoned)
 	}()

@@ -50,15 +50,15 @@ func (n *Node) resetForsaken(before map[*conn]*Set) map[*conn]*Set {
 }
 
 // gatewayMayReturn reports whether the gateway of a waiting connection may only be cut off.
-// It is not if it has long been in reach, or if each gateway of the cluster has another process.
-func (n *Node) gatewayMayReturn(ctx context.Context, c *conn) bool {
+// It is not if it has long been in reach, or if each gateway of the cluster has another process, or if it has hung up and the leader does not hear it.
+func (n *Node) gatewayMayReturn(ctx context.Context, c *conn, hungUp bool) bool {
 	if at := c.passedOver.Load(); at != nil && time.Since(*at) > longPatience/4 || n.config.Gateways == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	alive, missing, err := n.config.Gateways(ctx)
-	return err != nil || missing || slices.Contains(alive, tunnel.GatewayOf(c.Stream))
+	return !hungUp && (err != nil || missing) || slices.Contains(alive, tunnel.GatewayOf(c.Stream))
 }
 
 // passOverLocked tells the connections that wait for a gateway that it is in reach.

@@ -3,6 +3,7 @@ package relay
 import (
 	"crypto/rand"
 	"log/slog"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -20,6 +21,8 @@ type origin struct {
 	At    tunnel.Instant
 	// Undone has what the last restores took back. A gateway may call only after several.
 	Undone []undone `cbor:",omitempty"`
+	// Last says that its instance ran no further, so that a restore takes nothing back.
+	Last bool `cbor:",omitempty"`
 }
 
 // An undone stretch of an actor's life lies between a cut and the epoch that was restored from it.
@@ -37,7 +40,9 @@ func (s *Set) Note() []byte {
 	if s.hold != HoldAll { // Nothing else is ever opened again.
 		return nil
 	}
-	note, _ := cbor.Marshal(origin{s.id, s.now(), s.past.undone}) // It has only plain fields.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	note, _ := cbor.Marshal(origin{s.id, s.now(), s.past.undone, s.carry != nil}) // It has only plain fields.
 	return note
 }
 
@@ -55,7 +60,23 @@ func (s *Set) inherit(note []byte) {
 	if cbor.Unmarshal(note, &o) != nil || o.Actor != s.id { // Without one nothing is opened again.
 		return
 	}
-	s.past.undone = slices.Concat(o.Undone[max(0, len(o.Undone)+1-maxUndone):], []undone{{o.At, s.epoch}})
+	o.Last = o.Last && o.At.Epoch+1 == s.epoch // Otherwise its successor has been lost.
+	s.remember(o)
+}
+
+// Replay says that the instance begins where all those after an epoch have begun, none of which has committed. Call it before Start.
+func (s *Set) Replay(after uint64) {
+	if s.hold == HoldAll && s.past.undone == nil && s.epoch > after+1 {
+		s.remember(origin{At: tunnel.Instant{Epoch: after, Time: math.MaxUint64}})
+	}
+}
+
+func (s *Set) remember(o origin) {
+	if s.past.undone = o.Undone; !o.Last {
+		s.past.undone = slices.Concat(o.Undone[max(0, len(o.Undone)+1-maxUndone):], []undone{{o.At, s.epoch}})
+	} else if o.Undone == nil {
+		return
+	}
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		slog.Error("a restart of this worker would reset the connections that a failover has taken back", "actor", s.id, "error", err)

@@ -58,6 +58,7 @@ func TestADurableConnectionWaitsForAGatewayThatMayOnlyBeCutOff(t *testing.T) {
 		"it has been replaced":        {alive: []string{tunnel.NewGateway()}},
 		"it opens other streams":      {alive: []string{gateway}, opens: true},
 		"it has hung up":              {missing: true, last: io.EOF},
+		"it has hung up and lives":    {alive: []string{gateway}, last: io.EOF, waits: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			set, c := durableConn(t, Config{Gateways: func(context.Context) ([]string, bool, error) { return row.alive, row.missing, row.leader }},

@@ -170,8 +170,8 @@ func (s *Set) addLocked(c *conn) {
 	}
 	if s.hold == HoldAll {
 		mode, c.durable = tunnel.Durable, true
-		c.mayReturn = func(ctx context.Context) bool {
-			return !s.actor.Heard() || c.Egress && s.node.egress.has(c.Forwarder) || !c.Egress && s.node.gatewayMayReturn(ctx, c)
+		c.mayReturn = func(ctx context.Context, hungUp bool) bool {
+			return !s.actor.Heard() || c.Egress && s.node.egress.has(c.Forwarder) || !c.Egress && s.node.gatewayMayReturn(ctx, c, hungUp)
 		}
 	}
 	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)

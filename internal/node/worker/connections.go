@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A cutter is an [Instance] whose cuts stop real processes.
@@ -60,6 +61,15 @@ func (w *worker) connect(r *running) {
 		in.Relay(r.connections)
 		in.MeterRelay(r.connections.Traffic)
 	}
+}
+
+// unsavedAfter returns the last epoch before an actor was made, restarted or rolled back, if it has committed nothing since.
+func unsavedAfter(head heads.Head) (epoch uint64, ok bool) {
+	if head.RollbackID == 0 {
+		return 0, head.Generation == 0 || head.Borrowed()
+	}
+	wish, ok := head.Wish(head.RollbackID)
+	return wish.Epoch, ok
 }
 
 // release returns once what has been seen of the instance so far may be shown.

@@ -152,6 +152,9 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	t := w.currentTenure()
 	r.Carry(nil)
 	r.losses.Store(&head.Losses)
+	if after, ok := unsavedAfter(head); ok && !r.described.Load() {
+		r.connections.Replay(after)
+	}
 	r.connections.Adopt(ctx)
 	if err := r.Thaw(ctx, head); err != nil {
 		return err
