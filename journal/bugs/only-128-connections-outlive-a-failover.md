@@ -7,4 +7,17 @@ A model as tester then held 1,800 inbound WebSockets: the median pause rose from
 
 `TestHundredsOfIdleConnectionsOutliveAFailover` fails without the fix.
 
-Cost: by that measurement, about 40 ms more of a pause at the bound. Beyond it the bug is open. A cure must skip the sockets that have not changed since the last cut.
+Cost: by that measurement, about 40 ms more of a pause at the bound.
+
+## The bound is gone
+
+Much of that time went into reading some fifty options of each socket, one socket after another. Up to eight threads now share that, and a cut notes every connection. `TestOverAThousandIdleClientsOutliveAFailover` failed before.
+
+| Idle clients | Median pause with the bound | Now |
+|---|---|---|
+| 950 | 57 ms | 34 ms |
+| 1,900 | 74 ms | 74 ms |
+
+These are of 14 checkpoints each, on five cores of an overloaded machine. **Cost:** beyond 1,900 the pause is longer than before, by about 25 µs a connection if the lines go on.
+
+Reusing an idle socket's options was set aside, since nothing tells of a `setsockopt`.

@@ -204,6 +204,25 @@ func TestHundredsOfIdleConnectionsOutliveAFailover(t *testing.T) {
 	}
 }
 
+func TestOverAThousandIdleClientsOutliveAFailover(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	runEchoer(t, c, 0)
+	all := []net.Conn{mustDialPort(t, c)}
+	for url := c.Inspect("a").URLs[7000]; len(all) < 1030; {
+		conn, err := dialPort(url)
+		must(t, err)
+		defer conn.Close()
+		all = append(all, conn)
+		awaitEcho(t, conn)
+	}
+	c.Checkpoint("a")
+	killHost(c)
+	for _, conn := range all {
+		awaitEcho(t, conn)
+	}
+}
+
 func TestAConnectionThatIsBoundToADeviceIsMoved(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2", "--lease=5s")

@@ -3,12 +3,14 @@ package sockets
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // ErrRelayed marks the failure of a restore after a failover that might work without an [Arrival].
@@ -89,12 +91,14 @@ func (c *capture) saveStreams() error {
 		}
 	}
 	var failure error // All are asked even so, or each that is late would take attempts of its own.
-	for _, s := range c.Relay.Streams(func(local, remote netip.AddrPort) bool { return held[tuple{local, remote}] != nil }) {
+	streams := c.Relay.Streams(func(local, remote netip.AddrPort) bool { return held[tuple{local, remote}] != nil })
+	read := c.readStreams(streams, held)
+	for _, s := range streams {
 		at, before := tuple{s.Local, s.Remote}, len(c.state.Relayed)
 		if taken[at] || !s.Local.IsValid() || !s.Remote.IsValid() { // A restore could not make it.
 			continue
 		}
-		failure = cmp.Or(failure, c.saveStream(s, held[at]))
+		failure = cmp.Or(failure, c.saveStream(s, read[at]))
 		if taken[at] = len(c.state.Relayed) > before; s.Client && s.Owed && held[at] == nil && !taken[at] {
 			c.state.Stranded = addStranded(c.state.Stranded, s.Remote)
 		}
@@ -111,13 +115,30 @@ func (t *tcpSocket) copyAs(phase Phase) *tcpSocket {
 	return &tcpSocket{TCP: &TCP{Common: com, Phase: phase, Local: t.Local, Remote: t.Remote}, fd: t.fd, info: t.info}
 }
 
+// A streamSocket is the actor's end of a Stream, with what saveInside has made of it.
+type streamSocket struct {
+	*tcpSocket
+	err error
+}
+
+// readStreams reads their sockets' options. That is most of the work, and many threads can share it.
+func (c *capture) readStreams(streams []Stream, held map[tuple]*tcpSocket) map[tuple]*streamSocket {
+	read := make(map[tuple]*streamSocket, len(streams))
+	for _, s := range streams {
+		if at := (tuple{s.Local, s.Remote}); held[at] != nil {
+			read[at] = &streamSocket{tcpSocket: held[at].copyAs(Paired)}
+		}
+	}
+	_ = parallel.Each(slices.Collect(maps.Values(read)), socketsShare, func(s *streamSocket) error { s.err = c.saveInside(s.tcpSocket); return nil })
+	return read
+}
+
 // saveStream leaves out a connection that it cannot read, unless that is durable. Own is the actor's socket, or nil.
-func (c *capture) saveStream(s Stream, own *tcpSocket) error {
+func (c *capture) saveStream(s Stream, own *streamSocket) error {
 	if own == nil {
 		return c.saveUnheld(s)
 	}
-	t := own.copyAs(Paired)
-	err := c.saveInside(t)
+	t, err := own.tcpSocket, own.err
 	if errors.Is(err, errPending) { // An open socket's can only be stamps of SO_TIMESTAMPING, or a passing one. The kernel promises neither.
 		t.Failed, err = false, nil
 	}

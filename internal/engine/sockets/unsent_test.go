@@ -25,7 +25,7 @@ func CheckUnreadableSendQueue(t *testing.T, sb *sandbox.Sandbox, conn net.Conn) 
 	}
 	asked := false
 	if err == nil {
-		err = c.saveStream(Stream{Save: func(p Position) *Relayed { asked = true; return &Relayed{Output: p.Unsent(1)} }}, c.tcp[0])
+		err = c.saveStream(Stream{Save: func(p Position) *Relayed { asked = true; return &Relayed{Output: p.Unsent(1)} }}, c.readStreams([]Stream{{}}, map[tuple]*tcpSocket{{}: c.tcp[0]})[tuple{}])
 	}
 	if !asked || !obstacle.In(err, obstacle.Exposed) {
 		t.Errorf("got %v, want another attempt", err)

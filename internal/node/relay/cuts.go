@@ -18,8 +18,6 @@ import (
 // This file tells cuts where the connections stand, and their anchors what has been committed.
 
 const (
-	// maxNoted bounds the connections in one cut, and so its pause, unless they are durable.
-	maxNoted = maxOutbound
 	// A program that has closed a socket cannot be told of a reset. So of maxClosed other connections whose
 	// sending it has ended a cut saves the output too, up to maxLastBytes in all.
 	maxClosed, maxLastBytes = 64, 16 << 20
@@ -70,7 +68,7 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	}
 	k := &cut{set: s, moment: s.actor.Moment(), room: s.node.maxOutput, deadline: time.Now().Add(drawPatience)}
 	if s.hold != HoldAll {
-		all, closed, k.room = latest(all, maxNoted), latest(closed, maxClosed), maxLastBytes
+		closed, k.room = latest(closed, maxClosed), maxLastBytes
 	}
 	all = append(all, closed...)
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.Stream, b.Stream) }) // So that one cut's state is like the last.
