@@ -6,7 +6,7 @@
 
 **Cause.** The view of `/opt` went by the tenant of the actor's first name, which an import replaces. No list written by hand has every package's directory.
 
-**Fix.** The root itself records that it sees `/opt`, and the rule by names is gone. A new root gets copies of the unlisted settings whose MD5 is the one in dpkg's database, and of their packages' directories.
+**Fix.** The root itself records that it sees `/opt`. The rule by names still holds beside that: deleting it took `/opt` from the copies of templates that had been made before, as a second tester found. A new root gets copies of the unlisted settings whose MD5 is the one in dpkg's database, and of their packages' directories.
 
 **Rejected.** Showing those files and not copying them: an operator who later writes a key into one would show it to every running actor. Copying them at each start would lengthen each failover.
 

@@ -88,7 +88,7 @@ func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName stri
 	return sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "", Nests: engine.HasNesting(in.host.Features()), Landlock: engine.CanLandlock() == nil,
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: config.Show, Opt: spec.Tenant(actor.Name) == "",
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes, Show: config.Show, Opt: spec.Tenant(actor.Name) == "" || firstName != "" && spec.Tenant(firstName) == "",
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(firstName),
 	}
 }
