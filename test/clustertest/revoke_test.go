@@ -129,3 +129,12 @@ func TestTheLastControllerCannotBeRevoked(t *testing.T) {
 	alone := newCluster(t, 1, 1)
 	refused(t, alone.Revoke(alone.ctx, "controller", "c1"), connect.CodeFailedPrecondition, "no quorum")
 }
+
+func TestASecondOfThreeControllersCannotBeRevoked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.kill("c3")
+	c.eventually("c3 is revoked", func() bool { return c.Revoke(c.ctx, "controller", "c3") == nil })
+	c.eventually("the others are ready", func() bool { states, _ := c.states(); return states["c1"] == "ready" && states["c2"] == "ready" })
+	refused(t, c.Revoke(c.ctx, "controller", "c2"), connect.CodeFailedPrecondition, "no quorum")
+}

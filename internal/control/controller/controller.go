@@ -147,6 +147,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
 			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Keys: keys, Dir: config.Dir, Revocations: revocations,
+			Seats: len(config.Controllers),
 		},
 	}
 	if len(config.StorePeers) > 0 {

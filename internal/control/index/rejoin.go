@@ -91,6 +91,9 @@ func (db *DB) admit(ctx context.Context, config *embed.Config) error {
 
 // askToRejoin asks each controller once. It returns the members if this one has become a new one, and "" if it is a founder.
 func (db *DB) askToRejoin(ctx context.Context, peerURL string) (members string, _ error) {
+	if db.answersAt(ctx, peerURL) {
+		return "", fmt.Errorf("another controller runs at %s: give this machine its own bundle, and not that of %s", peerURL, db.config.Name)
+	}
 	founders := map[string]bool{db.config.Name: true}
 	var unreached, unready error
 	for _, address := range db.config.Controllers {
@@ -114,6 +117,13 @@ func (db *DB) askToRejoin(ctx context.Context, peerURL string) (members string, 
 		return "", errors.Join(fmt.Errorf("%d of the %d controllers are known to be new, and no other answers", len(founders), len(db.config.Peers)), unreached)
 	}
 	return "", unready
+}
+
+// answersAt reports whether an etcd runs there. Before this one has started it is another, whose vote a rejoin would take.
+func (db *DB) answersAt(ctx context.Context, peerURL string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return db.askPeer(ctx, peerURL+"/members", new([]any)) == nil
 }
 
 // isNew follows its name in the answer of a controller that has never been part of a quorum, or has given up its log.

@@ -67,7 +67,7 @@ func (svc nodeService) unseatController(ctx context.Context, name string) error 
 			others++
 		}
 	}
-	if 2*ready <= others {
+	if 2*ready <= others || up && 2*ready <= svc.config.Seats {
 		return rpc.Errorf(connect.CodeFailedPrecondition, "without %s the controllers would have no quorum: start or add another first", name)
 	} else if up && !svc.term.Members.Vote() {
 		return rpc.Errorf(connect.CodeFailedPrecondition, "%s could still lead through your own etcd: take its access to that away first", name)

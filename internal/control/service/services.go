@@ -43,6 +43,8 @@ type Config struct {
 	Keys *keyring.Cluster
 	// Dir is the controller's own.
 	Dir string
+	// Seats is how many controllers the bundles list. Without the store, a worker's lease needs most of those.
+	Seats int
 	// AccessKey names the store's key.
 	AccessKey string
 	// StoreSize, if not 0, is the bytes that another maker's service has for the bucket.
