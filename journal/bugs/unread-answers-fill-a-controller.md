@@ -10,6 +10,8 @@
 
 **Wrong guesses.** Weighing only the first write of an answer missed gRPC, whose first write is a head of five bytes. Counting every upload at the largest size of a message would have allowed 64 at once in place of 512, so the heads of a stream's messages are read. One share for both directions would have let blocked writes keep out the answers that a client needs to unblock them.
 
+**A tester broke the first version twice.** During a move, the pieces of 200 uploads piled up on the worker, and 52 uploads failed at once. The controller now waits for room. And a file that was sent as `application/json` counted as a message. `TestAWriteWaitsForRoomOnItsWorker` and `TestAFileIsNoMessageWhateverItsType` show them.
+
 **Cost.** On a controller with 4 GiB, a tenant can have about 190 blocked writes of a megabyte in JSON. It could have 512.
 
 **Tests.** `TestUnreadAnswersHoldOnlyTheirTenantsShare`, `TestBlockedRequestsHoldOnlyTheirTenantsShare`, `TestAnAnswerThatIsPutOffIsAskedForAgain`, `TestBlockedWritesHoldOnlyTheirActorsShareOfInput`.

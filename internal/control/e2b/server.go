@@ -75,7 +75,7 @@ func (s *Server) Before(next http.Handler) http.Handler {
 		switch {
 		case strings.HasPrefix(r.URL.Path, address.Path+"/"):
 			own.ServeHTTP(w, r)
-		case r.URL.Path == "/files": // Under E2B_SANDBOX_URL the packages sign URLs without its path.
+		case r.URL.Path == address.FilesPath: // Under E2B_SANDBOX_URL the packages sign URLs without its path.
 			routes.ServeHTTP(w, r)
 		default:
 			next.ServeHTTP(w, r)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 const (
@@ -55,6 +56,8 @@ type bulkBody struct {
 func bulkBodyOf(r *http.Request, bytes *fair.Places, tenant string, waiting *atomic.Bool) io.ReadCloser {
 	b := &bulkBody{ReadCloser: r.Body, ctx: r.Context(), bytes: bytes, owner: fair.Lone(tenant), waiting: waiting}
 	switch kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); {
+	case r.URL.Path == rpc.ContentPath, r.URL.Path == address.FilesPath: // A file can be of any type.
+		return r.Body
 	case strings.HasPrefix(kind, "application/connect+"), strings.HasPrefix(kind, "application/grpc"):
 		b.stream = true
 	case kind == "application/json", kind == "application/proto":

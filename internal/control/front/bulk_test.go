@@ -146,3 +146,15 @@ func TestAnAnswerThatIsPutOffIsAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileIsNoMessageWhateverItsType(t *testing.T) {
+	for _, path := range []string{rpc.ContentPath, "/files"} {
+		c, r := crowdFor(usualMemory), httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, bytes.NewReader(make([]byte, 2*bulky)))
+		r.Header.Set("Content-Type", "application/json")
+		c.serve(httptest.NewRecorder(), r, "acme", http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if _, err := io.Copy(io.Discard, r.Body); err != nil || c.requests.Used() != 0 {
+				t.Errorf("%s holds %d bytes: %v", path, c.requests.Used(), err)
+			}
+		}))
+	}
+}

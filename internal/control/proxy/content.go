@@ -205,7 +205,7 @@ func (s *fileCall) feed(ctx context.Context, name string, body io.Reader, durabl
 				}
 				write.Stdin, write.CloseStdin = buf[:n], last
 			}
-			_, err := worker.WriteCommand(ctx, connect.NewRequest(write))
+			_, err := writeInTurn(ctx, worker, func() *connect.Request[v1.WriteCommandRequest] { return connect.NewRequest(write) })
 			if taken = err == nil; taken && write.CloseStdin || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 				break
 			} else if err != nil {

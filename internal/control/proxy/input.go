@@ -13,6 +13,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -86,6 +87,20 @@ func (w *write) failed(err error) error {
 	return err
 }
 
+// turnWait is how long a write waits here while others hold its actor's share of the worker, as they do during a move.
+const turnWait = 30 * time.Second
+
+// writeInTurn repeats a write for which the worker has no room. That has taken none of it.
+func writeInTurn(ctx context.Context, worker api.CommandServiceClient, call func() *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	for began := time.Now(); ; {
+		res, err := worker.WriteCommand(ctx, call())
+		waited := time.Since(began)
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || waited > turnWait || timers.Sleep(ctx, 50*time.Millisecond+waited/8) != nil {
+			return res, err
+		}
+	}
+}
+
 // WriteCommand implements the API.
 func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 	name, requestID := req.Msg.Name, req.Msg.RequestId // Only the caller's own id makes the call safe to repeat.
@@ -95,7 +110,7 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 		if err := c.pinRepetition(ctx, to, w.Name, w.Id, &w.Started); err != nil {
 			return err
 		}
-		reply, err := c.client(to).WriteCommand(ctx, w.request())
+		reply, err := writeInTurn(ctx, c.client(to), w.request)
 		if err != nil {
 			return w.failed(err)
 		}

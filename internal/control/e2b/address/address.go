@@ -116,3 +116,6 @@ func Secret(key string) string {
 	}
 	return key
 }
+
+// FilesPath is that of uploads and downloads, with or without [Path] before it.
+const FilesPath = "/files"
