@@ -33,3 +33,5 @@ Giving the worker the flag too would pass it to every process that it starts, an
 A worker that finds actors in its directory starts in spite of a limit, so that they are moved and not lost. A limit that is set below the present use can still hang the machine before the next look; nothing in a process can prevent that.
 
 `TestAFailingDiskAndANewLimitAreFaults` and the simulator's `TestAnyOtherFaultDrainsAWorkerWithoutLoss` use stand-ins. No worker was run under a limit.
+
+**No look can be soon enough.** The kernel reclaims inside the write that lowers the limit, and from then on in each allocation, the worker's own included. Only a block server outside that group would escape, which defeats the operator's limit and leaves the second cycle. `TestKnownANewMemoryLimitIsSeenOnlyAtTheNextLook` shows only the gap, and not the hang.

@@ -21,3 +21,7 @@ And a commit that was refused for a lost image or host file still ended its inst
 **A second attempt** raced the refused commit 1,000 times against the leader's `Finish`, the pack's late landing, a second recovery's mark and the shedding of history, with random delays and lost answers. 828 ended void and 172 handed over.
 None had two owners or none, no later `Finish` passed a void number, and each void instance saved again. The simulator was not used for this, as its heads have no used numbers.
 By reading, a second recovery that loses the voiding swap, before any commit, fences the instance. That is safe, but ends an instance that the recovery says carries on.
+
+**The swap without its pack (open).** `TestKnownARecoveryKeepsAMovesSwapAndNotItsPack` stops the store just after a move's swap, and deletes the pack. If the store is back within a second, the target thaws its copy and the actor runs. After 15 s the target has given that copy up, and the actor stays `pending`.
+A build whose target repeats its `Accept` for as long as its lease lasts passed the simulator, and still failed that test; why was not traced. It could not be enough anyway: a real recovery fences every head whose instance is not known to run, since an `Accept` and later commits may be among what was lost. It was not kept.
+The commit was on two disks, as promised, and both are gone. The round before it is usually a fraction of a second older.

@@ -36,3 +36,15 @@ func TestKnownASlowTargetStallsAMovesConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownASlowWorkerWakesAnActorLate(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	must(c.Suspend(c.ctx, "a"))(t)
+	host, began := c.nodes["w1"].host, time.Now()
+	host.slow.Lock()
+	time.AfterFunc(11*time.Second, host.slow.Unlock)
+	if must(c.Resume(c.ctx, "a"))(t); time.Since(began) > 10*time.Second {
+		t.Errorf("it has taken %v", time.Since(began))
+	}
+}

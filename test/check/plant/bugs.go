@@ -190,6 +190,8 @@ var Bugs = []Bug{
 	}}},
 	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
 		"internal/snapshot/provisional.go", "} else if note.Ref == (format.Ref{}) {", "} else if true {",
+	}, {
+		"internal/snapshot/resume.go", "&tip{baseline: newest,", "&tip{baseline: []*baseline{base, newest}[0],",
 	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/service/describe.go", "PageToken, !caller.IsTenant(ctx)", "PageToken, true",
