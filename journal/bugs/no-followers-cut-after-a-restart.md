@@ -25,3 +25,7 @@ A second writer only for the outage was weighed. Its handing over would have had
 **Cost.** A hot actor's index is encoded once more for each promotion, outside the pause. After a restart its memory passes through the spool. Other actors pay nothing.
 
 **Left open.** A restart while a swap is in doubt, or before the next cut, finds no copy: `TestKnownARestartInACommitLeavesTheFollowerWithoutCuts`. To resume on the old base alone would void the follower's cut on the new one, and lose more if the swap had landed.
+
+With the store hung and a lease of 5 s, `inspect` showed the first cut 14 s after each of three restarts. The new worker first waits for the inherited lease, and then to be told of the follower.
+
+A cut that maps a host file which the instance has not yet found in the store waits for that, also if it is for the follower: `TestKnownANewHostFileKeepsCutsFromTheFollowerInAnOutage`. It showed on a full store. To send the cut anyway would have a follower with another system commit what nobody can restore. Sending it the file too was not built.

@@ -151,7 +151,7 @@ func (in *saver) spoolCut(ctx context.Context, c *cut, changes []page.Change, pr
 	var stats snapshot.Stats
 	err := in.saveHostFiles(ctx, c.HostFiles)
 	if err == nil {
-		in.noteStoredFiles(c.HostFiles)
+		in.noteStoredFiles()
 		offer, stats, err = in.writer.Load().Spool(ctx, in.content(c, changes, request{}), d.add)
 	}
 	if errors.Is(err, packstore.ErrSpool) {

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/statefile"
-	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // This file keeps an instance's cuts going to its follower after a restart of its worker, which the store need not answer.
 
-// storedFilesFile has the hashes of the host files that the newest provisional cut needs, all of which the store had.
+// storedFilesFile has [saver.savedFiles] as it was at the newest provisional cut.
 const storedFilesFile = "stored-host-files.json"
 
 // resumePatience bounds the wait for the store, which is asked for what cannot be read of a spool.
@@ -57,11 +56,11 @@ func (in *saver) resumeAhead(head *heads.Head) bool {
 	return in.writer.Load() != nil
 }
 
-// noteStoredFiles tells the next worker that the store has those files. It runs on the instance's goroutine.
-func (in *saver) noteStoredFiles(files []fileref.HostFile) {
-	hashes := make([]string, len(files))
-	for i, f := range files {
-		hashes[i] = f.Hash
+// noteStoredFiles tells the next worker which host files the store has. It runs on the instance's goroutine.
+func (in *saver) noteStoredFiles() {
+	var hashes []string
+	for hash := range in.savedFiles.Range {
+		hashes = append(hashes, hash.(string))
 	}
 	if slices.Sort(hashes); !slices.Equal(hashes, in.lead.storedFiles) && statefile.Save(in.path(storedFilesFile), hashes) == nil {
 		in.lead.storedFiles = hashes

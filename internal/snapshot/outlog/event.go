@@ -18,7 +18,7 @@ type Event struct {
 	Message string `json:"message"`
 }
 
-// AppendEvent adds e, with its message cut short if it must be.
+// AppendEvent adds e, with its message cut short if it must be. On a full disk it fails: no event is worth a log that the next worker cannot open.
 func (t *Log) AppendEvent(e Event) error {
 	for {
 		data, err := json.Marshal(e)
@@ -26,7 +26,7 @@ func (t *Log) AppendEvent(e Event) error {
 			return err
 		}
 		if len(data) <= MaxData {
-			return t.Append(System, data)
+			return t.append(System, data, false)
 		}
 		e.Message = strings.ToValidUTF8(e.Message[:len(e.Message)/2], "") + "…"
 	}

@@ -113,7 +113,9 @@ func (r Record) FollowsSkip() bool {
 }
 
 // Append adds data. Up to [MaxData] bytes of the System stream stay in one record.
-func (t *Log) Append(stream Stream, data []byte) error {
+func (t *Log) Append(stream Stream, data []byte) error { return t.append(stream, data, true) }
+
+func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -133,7 +135,7 @@ func (t *Log) Append(stream Stream, data []byte) error {
 		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
 	}
 	_, err := t.window.WriteAt(p, t.end)
-	if t.overflowLocked(err) {
+	if mayOverflow && t.overflowLocked(err) {
 		_, err = t.window.WriteAt(p, t.end)
 	}
 	if err != nil {

@@ -66,8 +66,8 @@ func (t *Log) returnToDisk() {
 }
 
 func (t *Log) returnLocked() error {
-	if err := room.Of(filepath.Dir(t.path)).Check(int64(t.keptLocked().Len())); err != nil {
-		return err
+	if room.Of(filepath.Dir(t.path)).Free <= int64(t.keptLocked().Len()) {
+		return unix.ENOSPC
 	}
 	file, err := os.OpenFile(t.path+slidingSuffix, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
