@@ -28,3 +28,5 @@ A model as tester then found that a local `stet up` advised `--vouch` after two 
 **Left.** The empty start still suffices once the fellow has answered in this run.
 
 **Tests.** `TestAStartWithoutAVolumeVouchesForNoDisk` and `TestAnOperatorVouchesForARebootedNodeBesideADeadOne`. `TestAWitnessThatIsLostIsNotWaitedFor` relied on that very start, and now vouches.
+
+`--accept-loss` refused while a node waited, though it consents to more than `--vouch` does. It now vouches first, and says so (`TestUpLeavesTheNodesRunningForAnOperatorToVouch`).
