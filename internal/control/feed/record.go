@@ -106,6 +106,9 @@ type Record struct {
 	State    Kind   `json:"state"`
 	Entered  uint64 `json:"entered,omitempty"`
 	ExitCode *int   `json:"exit_code,omitempty"`
+	// Ran is the last epoch that has had a record of running. Again says that this is another one of that.
+	Ran   uint64 `json:"ran,omitempty"`
+	again bool
 	// Asked is the request that has yet to have an outcome.
 	Asked Kind   `json:"asked,omitempty"`
 	Asker string `json:"asker,omitempty"`
@@ -146,10 +149,13 @@ func follow(last Record, n Note) (Record, bool) {
 		}
 		return r, true
 	}
-	if r.State = n.Kind; goals[last.Asked] == n.Kind && n.Cause == "" {
+	if r.again = n.Kind == Running && n.Epoch == last.Ran; n.Kind == Running {
+		r.Ran = n.Epoch
+	}
+	if r.State = n.Kind; goals[last.Asked] == n.Kind && n.Cause == "" && !r.again {
 		r.By, r.Cause = last.Asker, string(last.Asked)
 	}
-	if n.Kind != Pending {
+	if n.Kind != Pending && !r.again {
 		r.Asked, r.Asker = "", ""
 	}
 	known := last.State == n.Kind && (n.Kind != Running || n.Epoch <= last.Entered) || last.Actor == "" && n.Kind == Removed
@@ -181,7 +187,7 @@ func (r *Record) measure(now Reading, noted *heads.Meter) {
 	lostLast := func(requested bool) bool {
 		return slices.ContainsFunc(h.Losses, func(l heads.Loss) bool { return l.Epoch+1 == r.Epoch && l.Requested() == requested })
 	}
-	if r.Kind == Running && lostLast(false) && !lostLast(true) {
+	if r.Kind == Running && !r.again && lostLast(false) && !lostLast(true) {
 		r.By, r.Cause = Itself, "failover"
 	}
 }

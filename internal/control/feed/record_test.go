@@ -15,3 +15,17 @@ func TestAFailoverIsNotPutDownToARestartThatFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnInstancesFirstRecordHasACause(t *testing.T) {
+	var r Record
+	for i, step := range []struct {
+		kind  Kind
+		epoch uint64
+		cause string
+	}{{Running, 2, "failover"}, {Move, 2, ""}, {Pending, 2, ""}, {Running, 2, ""}, {Running, 3, "move"}} {
+		r, _ = follow(r, Note{Event: Event{Actor: "a", Kind: step.kind, Epoch: step.epoch}})
+		if r.measure(Reading{Head: heads.Head{Losses: []heads.Loss{{Epoch: 1, Node: "w"}}}}, nil); r.Cause != step.cause {
+			t.Errorf("record %d has the cause %q", i, r.Cause)
+		}
+	}
+}
