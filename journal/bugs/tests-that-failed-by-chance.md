@@ -155,6 +155,7 @@ Version 6 takes about 1 MiB more of that disk, which was not traced, and so need
 ## Tests that crash a worker under the default lease
 
 At a load of 150, `stet fault restart` took over a second in seven of about twenty calls, which is all that such a lease is sure to have left. Eleven such tests were given a lease of 5 s, and that was undone: two second readers found that they would no longer see a recovery of 1 to 4 s. So they can still fail on a machine that stalls.
+One cause was the local cluster's own: a role was started at most once a second, also after a kill. Now it is started at once. At a load of 100, restarts in quick succession took 485 ms at the median, against 610. Giving the keeper a role's priority changed nothing (410 against 430), and was dropped.
 `TestARestartedWorkerSavesAnImagesActorAgain` has the default again, and excuses only a failover after a restart that it has timed at over a second. Its first form timed an `exec` too, which waits through any failover, as a second reader saw. Skipping every test at such a restart was tried: it skipped tests that would have passed, and failed those with goroutines under way.
 
 ## Two volumes that removed one device

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/moby/sys/reexec"
@@ -55,7 +56,7 @@ func keep(c *cluster, name string) error {
 	// Catching a signal that our caller ignored keeps actors from inheriting that.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT)
 	for {
-		again := time.After(restartEvery)
+		began := time.Now()
 		cmd := reexec.Command(binaryName, string(n.role), "--config", config.BundlePath(c.dir, name))
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &unix.SysProcAttr{Setsid: true} // as under systemd
 		err := cmd.Run()
@@ -63,6 +64,14 @@ func keep(c *cluster, name string) error {
 		if cmd.ProcessState == nil || cmd.ProcessState.ExitCode() > 0 {
 			_ = os.WriteFile(c.failurePath(n), nil, 0o600) // without it, Up waits for its timeout
 		}
-		<-again
+		time.Sleep(restAfter(cmd.ProcessState, time.Since(began)))
 	}
+}
+
+// restAfter returns the wait before a role's next start. One that was killed has none, as a worker then has only the rest of its lease.
+func restAfter(end *os.ProcessState, ran time.Duration) time.Duration {
+	if end != nil && end.Sys().(syscall.WaitStatus).Signal() == unix.SIGKILL {
+		return 0
+	}
+	return restartEvery - ran
 }
