@@ -7,7 +7,7 @@ A model read the history from 235eed42 to eef90c09 for tests that had become wea
 | It had excused | Now |
 |---|---|
 | A move that replaced two instances, if the first one's worker had lacked the store for 10 s | The recorder lists the nodes four times a second. The excuse needs a listing within 2 s that called the worker unhealthy, and a successor elsewhere. |
-| An old instance's late line, if any later instance used that connection | Each line says how many the program had sent when it noticed its epoch. A connection that goes on must have no older line from there on, late or not. The count can be one too high, if the cut fell inside a send. A scripted history shows the rule; no bug was planted in the relay for it. |
+| An old instance's late line, if any later instance used that connection | Each line says how many the program had sent when it noticed its epoch. A connection that goes on must have no older line from there on, late or not. The count can be one too high, if the cut fell inside a send. The planted bug `stream-outlives-lost-lines` is caught by this rule. It takes two edits, as the worker also refuses an acknowledgment of bytes that it does not have. |
 
 **A second reading** of the two proofs that a suspended actor's checkpoint may return its last generation (7ab994aa, 9385938f), by a model that had not written them. Both need a head that was read as suspended in that very generation, and a call or sleep to explain it. The first also needs a later claim of that generation, and the second the same head before and after the call began. Work that a suspension had dropped would still break promise 7.
 

@@ -39,7 +39,7 @@ func plantCommand(o *options) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				plan := chaos.Plan{Seed: o.seed, Stories: bug.Stories, Direct: bug.Kind == history.Streaming, Log: slog.New(slog.DiscardHandler)}
+				plan := chaos.Plan{Seed: o.seed, Stories: bug.Stories, Direct: bug.Kind == history.Streaming && bug.Breaks == judge.Connected, Log: slog.New(slog.DiscardHandler)}
 				load := record.Load{Actors: o.actors, Seed: o.seed}
 				if bug.Kind != history.Plain {
 					load.Actors, load.Special = 0, slices.Repeat([]history.Kind{bug.Kind}, 4)

@@ -50,6 +50,10 @@ var Bugs = []Bug{
 	{"no-fence", judge.Fenced, history.Plain, times(1, "only-outside"), []Edit{{
 		"internal/node/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
 	}}},
+	{"stream-outlives-lost-lines", judge.Fenced, history.Streaming, times(4, "death"), []Edit{
+		{"internal/base/tunnel/verdict.go", "s.Passed < c.Kept, s.Passed > c.Written:", "s.Passed < c.Kept:"},
+		{"internal/node/relay/socket.go", "Discard(offset uint64) error {", "Discard(offset uint64) error { offset = min(offset, s.received())"},
+	}},
 	{"early-drain", judge.Lossless, history.Plain, times(3, "death-after-drain"), []Edit{{
 		"internal/control/service/drain.go", "empty && v.Empty", "empty",
 	}}},
