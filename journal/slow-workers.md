@@ -22,6 +22,15 @@ The first version set its timer only when the actor was next looked at, which fo
 The worker already knew how much of each restore is left to load. If that falls by under 4 MiB/s for 10 s over all its actors, those get rivals too, and their end is a loss like any other.
 Here the rival proves less, as it is loaded on demand too. So this happens once for each failover, and never after a move or a resumption, or while the store is away.
 
+**Two attempts to do without that loss** were built, and run on the tester's case of four actors and a successor with 10 Mbit/s.
+
+| Attempt | Outcome |
+|---|---|
+| An instance that has run gets no rival | In one of two runs an actor was not working after 60 s, which breaks promise 5. No move helps it, since a cut waits for all of its memory |
+| A failover loads all memory before the thaw | Both runs held, in 13 and 15 s, and only frozen copies race. But every idle actor of every failover would then wait for all its pages, of which [a wave](wave-of-rebuilds.md) needs a fifth |
+
+Neither was kept. What would end the trade is a cut that refers to the pages which have not come yet.
+
 ## No way to the store
 
 | Option | Outcome |

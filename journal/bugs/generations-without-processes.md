@@ -11,14 +11,15 @@ It now clears both, as a fork and a rollback do. `TestAMadeUpFileIsRefusedAlthou
 
 After `restart -- ./two` and a rollback to before it, the files that a later rollback leaves start `./two`, which they lack. Another rollback or restart mends the actor, and nothing is lost.
 
-A head had one command. It now also lists the earlier ones, each with its kept generations, in its encrypted part, and forgets one with the last of those. A rollback, fork or export takes its generation's.
-So a plain `restart` after a rollback runs the program that was brought back, and `inspect` shows that.
+A head had one command. It now also lists the earlier ones, each with its kept generations, in its encrypted part, and forgets one with the last of those. A generation without processes starts its own, and a fork or export takes that along.
+
+**A wrong turn.** At first a rollback also put the command back into the spec. A checker of the promises flagged that 27 times in one run: the manual makes a restart's command the actor's from then on.
 
 **Not chosen.** The command in the manifest: a restart's own generation shares the manifest of the one before.
 
 **Cost.** Each commit writes the earlier commands again while their generations are kept. Beyond 1 MiB of them, a restart with another is refused. Generations from before this change have the actor's last command.
 
-**Tests.** `TestEachGenerationKeepsItsCommand` and `TestAHeadHoldsOnlySoManyCommands`. The tester's script passes on a local cluster.
+**Tests.** `TestTheFilesThatARollbackLeavesStartTheirOwnProgram`, `TestEachGenerationKeepsItsCommand` and `TestAHeadHoldsOnlySoManyCommands`. The tester's script passes on a local cluster.
 A second tester found that an undone restart with an earlier command took that one's generations along (`TestAnUndoneRestartLeavesEachGenerationItsCommand`).
 
 ## An undone restart made its cut younger

@@ -32,17 +32,23 @@ func TestEachGenerationKeepsItsCommand(t *testing.T) {
 		head, _, err := c.store.Get(c.ctx, format.HeadPrefix+id)
 		check(t, err)
 		equal(t, bytes.Contains(head, []byte("secret-")), keys == nil)
+		commandOfFork := func(name string, generation uint64) string {
+			return must(c.ForkWith(c.ctx, &v1.ForkRequest{Name: "a", NewName: name, Generation: generation}))(t).Spec.Args[0]
+		}
 		for _, i := range []int{1, 0, 2} {
 			want := fmt.Sprint("secret-", i)
-			fork := must(c.repeatingAPI().Fork(c.ctx, connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: fmt.Sprint("fork", i), Generation: generations[i]})))(t)
-			equal(t, fork.Msg.Actor.Spec.Args[0], want)
+			equal(t, commandOfFork(fmt.Sprint("fork", i), generations[i]), want)
 			var file bytes.Buffer
 			must(c.Export(c.ctx, "a", generations[i], &file, func() error { file.Reset(); return nil }))(t)
 			imported := must(c.Import(c.ctx, fmt.Sprint("import", i), func(w io.Writer) error { return errOf(w.Write(file.Bytes())) }))(t)
 			equal(t, imported.Spec.Args[0], want)
-			equal(t, must(c.Rollback(c.ctx, "a", generations[i]))(t).Spec.Args[0], want)
-			equal(t, must(c.Restart(c.ctx, "a"))(t).Spec.Args[0], want)
+			equal(t, must(c.Rollback(c.ctx, "a", generations[i]))(t).Spec.Args[0], "secret-3")
+			must(c.Suspend(c.ctx, "a"))(t)
+			refused(t, errOf(c.Restart(c.ctx, "a", "missing")), connect.CodeInvalidArgument, "as it was")
+			equal(t, commandOfFork(fmt.Sprint("later", i), 0), want)
 		}
+		must(c.Restart(c.ctx, "a"))(t)
+		equal(t, commandOfFork("restarted", 0), "secret-3")
 	}
 }
 

@@ -101,6 +101,22 @@ if not os.fork(): os.closerange(0, 3); signal.pause()`)
 	c.Run("fsck", "a")
 }
 
+func TestTheFilesThatARollbackLeavesStartTheirOwnProgram(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--", "sh", "-c", "until rm end 2>/dev/null; do sleep .1; done")
+	c.Run("checkpoint", "a", "--label", "first")
+	c.Run("exec", "a", "--", "cp", "/bin/sleep", "sleep")
+	c.Run("restart", "a", "--", "./sleep", "infinity")
+	c.Run("rollback", "a", "first")
+	_, _ = c.Try("exec", "a", "--", "touch", "end") // The exit can overtake its answer.
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "exited" })
+	c.Run("rollback", "a", "first")
+	left := fmt.Sprint(c.Inspect("a").RestoredFrom - 1)
+	c.Run("fork", "a", "b", "--generation", left)
+	c.Run("rollback", "a", left)
+}
+
 // Over slow links, the restart's checkpoint gives a command time to write a file, and to leave a process that cannot be saved.
 func TestARestartKeepsWhatIsWrittenDuringIt(t *testing.T) {
 	t.Parallel()

@@ -47,7 +47,7 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 			return nil, err
 		}
 	}
-	parent.Spec.Args = parent.CommandOf(generation) // The fork's environment must fit beside that one.
+	parent.Spec.Args = parent.CommandOf(cmp.Or(generation, parent.Generation)) // The fork's environment must fit beside that one.
 	actor, err := specOfFork(parent.Spec, req)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

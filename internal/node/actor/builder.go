@@ -174,8 +174,8 @@ func (in builder) blame(ctx context.Context, err error) error {
 }
 
 // restart takes in what an actor has written, and returns its program.
-func (in builder) restart(ctx context.Context, saved *packstore.Generation, from heads.Kept) (_ engine.Command, undos []command.Spec, _ error) {
-	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
+func (in builder) restart(ctx context.Context, saved *packstore.Generation, from heads.Kept, args []string) (_ engine.Command, undos []command.Spec, _ error) {
+	cmd, err := in.complete(command.Spec{Args: args})
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		err = errNoFiles
 	}

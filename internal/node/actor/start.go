@@ -96,7 +96,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		var cmd engine.Command
 		var undos []command.Spec
 		if from.Afresh {
-			cmd, undos, err = b.restart(ctx, saved, from)
+			cmd, undos, err = b.restart(ctx, saved, from, plan.Head.CommandOf(from.Generation))
 		} else {
 			cmd, err = b.seed(ctx)
 		}

@@ -78,7 +78,7 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 		if trial.Restarts++; r.Rests {
 			trial.Rests, trial.Rest = true, r.Rest
 		}
-		h.setCommand(r.Args, h.NextGeneration())
+		h.setCommands(r.Args, r.Args, h.NextGeneration())
 		target.Afresh, target.Final = true, false
 		return target, &trial, nil
 	})
@@ -117,7 +117,13 @@ func (h *Head) endTrial() *Trial {
 		tried[i].Undone = true
 	}
 	h.Trial = nil
-	h.setCommand(trial.Args, h.Generation+1-uint64(trial.Restarts))
+	from, before := h.Generation+1-uint64(trial.Restarts), trial.Args
+	for _, k := range h.Kept {
+		if k.Generation < from {
+			before = h.CommandOf(k.Generation)
+		}
+	}
+	h.setCommands(trial.Args, before, from)
 	return trial
 }
 

@@ -29,7 +29,7 @@ func (h Head) Wish(id uint64) (Wish, bool) {
 	return h.Wishes[i], true
 }
 
-// Rollback commits a kept generation again as the newest, with its command, and leaves the actor
+// Rollback commits a kept generation again as the newest, and leaves the actor
 // suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
 // If seen has a RollbackID, a repetition does nothing while the head remembers that.
 func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
@@ -40,7 +40,7 @@ func (t *Table) Rollback(ctx context.Context, seen Head, generation uint64) (Hea
 		target, err := h.restorable(generation)
 		if err == nil {
 			h.leave()
-			h.setCommand(h.CommandOf(target.Generation), h.NextGeneration())
+			h.setCommands(h.Spec.Args, h.CommandOf(target.Generation), h.NextGeneration())
 		}
 		return target, nil, err
 	})
