@@ -1,8 +1,11 @@
 package engine_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
@@ -45,4 +48,21 @@ func TestAStoppedJobUnderStraceIsSaved(t *testing.T) {
 			out.Succeed()
 		})
 	}
+}
+
+func TestACutFailsNoCallOfATracedThreadWhoseJobIsBeingStopped(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopping_job.c")
+	out.Expect("ready\n")
+	attempts := 0
+	_, _ = a.TryCut(engine.CutOptions{Before: func(context.Context) error { // It need not succeed.
+		if attempts++; attempts > 10 {
+			return errors.New("enough")
+		}
+		return nil
+	}}, false)
+	out.Send("\n")
+	out.Succeed()
 }

@@ -220,6 +220,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	message, control, work := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7"), task.Number("thread_info.syscall_work")
 	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
 	l.filters = seccomp.Of(&r, task, l.tracer.group.options.Filters)
+	stopping := jobIsStopping(&r, task.Number("signal"))
 	if err = errors.Join(err, r.Err); err != nil {
 		return 0, err
 	}
@@ -247,6 +248,9 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 			return 0, Unsupported("it at a signal from a full queue, until its debugger has waited for it")
 		}
 	}
+	if stopping && !d.listens() { // The detach would take its part in that stop, and it would run on afterwards.
+		return 0, fmt.Errorf("job control is stopping it: %w", obstacle.Busy)
+	}
 	if d.Resume != 0 {
 		restart.UndoInterruption(&l.Regs)
 	}
@@ -259,6 +263,12 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 		}
 	}
 	return sent, err
+}
+
+// jobIsStopping reports whether job control has stopped the process with that signal_struct, or has begun to.
+func jobIsStopping(r *kernel.Reader, signals uint64) bool {
+	const stopped = 1 // SIGNAL_STOP_STOPPED
+	return r.Field("signal_struct", signals, "flags")&stopped != 0 || r.Field("signal_struct", signals, "group_stop_count") != 0
 }
 
 // wayToLoop returns the registers that take the thread from its stop to its loop. The call that one

@@ -121,7 +121,9 @@ func (l *loan) giveBack() (err error) {
 	}
 	calls := []inject.Call{l.request(unix.PTRACE_ATTACH, 0, 0)}
 	if d.Seized {
-		calls = []inject.Call{l.request(unix.PTRACE_SEIZE, 0, 0), l.request(unix.PTRACE_INTERRUPT, 0, 0)}
+		// A thread whose job has stopped traps before the interrupt, which then stays pending. The second trap leaves none either way.
+		interrupt := l.request(unix.PTRACE_INTERRUPT, 0, 0)
+		calls = []inject.Call{l.request(unix.PTRACE_SEIZE, 0, 0), interrupt, l.await(unix.WNOWAIT), interrupt, l.request(unix.PTRACE_CONT, 0, 0)}
 	}
 	if calls = append(calls, l.await(unix.WNOWAIT)); guise.hidden {
 		calls = append(calls, l.hideAgain(guise)...)
