@@ -105,7 +105,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	monotonicOffset, boottimeOffset := c.config.Sandbox.Offsets()
 	k.ClockData = memory.NewClockData(time.Duration(time.Now().UnixNano()), k.Monotonic, monotonicOffset, boottimeOffset)
 	k.rest.note(p.Group)
-	if k.Limited = c.limited.limits(); err == nil {
+	if k.Limited = c.limited; err == nil {
 		k.Histories = c.starts.Histories(startTimes(k.Tasks))
 	}
 	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()

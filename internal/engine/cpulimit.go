@@ -3,8 +3,6 @@ package engine
 import (
 	"log/slog"
 	"runtime"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,30 +41,6 @@ type processorWatch struct {
 	warnAt    time.Duration
 }
 
-// processorWatches has those whose processes have not been heard to set their limits. The list is replaced, and never changed.
-type processorWatches struct {
-	list atomic.Pointer[[]processorWatch]
-}
-
-func (l *processorWatches) all() []processorWatch {
-	if list := l.list.Load(); list != nil {
-		return *list
-	}
-	return nil
-}
-
-func (l *processorWatches) has(pid pidns.HostPID) bool {
-	return slices.ContainsFunc(l.all(), func(w processorWatch) bool { return w.HostPid == pid })
-}
-
-// limits returns what a cut keeps of them.
-func (l *processorWatches) limits() (limits []processorLimit) {
-	for _, w := range l.all() {
-		limits = append(limits, w.processorLimit)
-	}
-	return limits
-}
-
 // watchProcessorLimits does so for the restored processes that have such a limit.
 func (t *Tree) watchProcessorLimits(s *state, procs map[pidns.ActorPID]*tracee.Process) {
 	earlier := map[pidns.ActorPID]processorLimit{}
@@ -90,29 +64,22 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[pidns.ActorPID]*tracee.P
 	if len(watches) == 0 {
 		return
 	}
-	t.keepWatches(watches)
-	t.beginWatches()
-}
-
-// keepWatches makes those the tree's, also for the next worker.
-func (t *Tree) keepWatches(watches []processorWatch) {
-	t.limited.list.Store(&watches)
 	if err := t.config.Sandbox.LeaveNote(sandbox.ProcessorLimits, watches); err != nil { // A full disk must not keep the actor from running.
-		slog.Warn("a restart of the worker would not know what processor time counts against an actor's limit", "error", err)
+		slog.Warn("a restart of the worker would forget the processor time that counts against an actor's limit", "error", err)
 	}
+	t.beginWatches(watches)
 }
 
-// resumeProcessorLimits goes on with the watches that an earlier worker began, if any. It comes before the turnstile is opened.
+// resumeProcessorLimits goes on with the watches that an earlier worker began, if any.
 func (t *Tree) resumeProcessorLimits() error {
 	watches, err := sandbox.ReadNote[[]processorWatch](t.config.Sandbox, sandbox.ProcessorLimits)
-	t.limited.list.Store(&watches)
-	t.beginWatches()
+	t.beginWatches(watches)
 	return err
 }
 
-func (t *Tree) beginWatches() {
-	for _, w := range t.limited.all() {
-		w.warnAt = w.Soft
+func (t *Tree) beginWatches(watches []processorWatch) {
+	for _, w := range watches {
+		t.limited, w.warnAt = append(t.limited, w.processorLimit), w.Soft
 		go t.watchProcessorLimit(w)
 	}
 }
@@ -125,7 +92,7 @@ func (t *Tree) watchProcessorLimit(w processorWatch) {
 		case <-t.ctx.Done():
 			return
 		}
-		left, watched := w.enforce(&t.limited)
+		left, watched := w.enforce()
 		<-t.tracing
 		if !watched || timers.Sleep(t.ctx, min(max(left/time.Duration(runtime.NumCPU()), soonest), latest)) != nil {
 			return
@@ -134,8 +101,8 @@ func (t *Tree) watchProcessorLimit(w processorWatch) {
 }
 
 // enforce warns the process each second from its soft limit on, and kills it at the hard one. It returns the processor time until the next of those.
-// The watch ends if the process sets its limits.
-func (w *processorWatch) enforce(current *processorWatches) (left time.Duration, watched bool) {
+// The watch ends if the process sets other limits.
+func (w *processorWatch) enforce() (left time.Duration, watched bool) {
 	const schedulerTime = 2
 	var clock unix.Timespec
 	soft, hard := readProcessorLimit(w.HostPid)
@@ -143,7 +110,7 @@ func (w *processorWatch) enforce(current *processorWatches) (left time.Duration,
 		return 0, false
 	}
 	own := time.Duration(clock.Nano())
-	if !w.lives() || !w.stands(soft, hard, own) || !current.has(w.HostPid) {
+	if !w.lives() || !w.stands(soft, hard, own) {
 		return 0, false
 	}
 	if soft > w.Soft { // The kernel gives the warnings now.

@@ -89,17 +89,3 @@ func TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee(t *testing.T
 	needKernel(t)
 	runStories(t, "testdata/quirks.c", "later_limit")
 }
-
-func TestTheSameLimitOnProcessorTimeSetAgainCountsFromTheLastRestore(t *testing.T) {
-	t.Parallel()
-	needKernel(t)
-	a := enginetest.New(t)
-	out := a.StartC("testdata/quirks.c", "same_limit")
-	out.Expect("ready\n")
-	a.Move()
-	for i, step := range []func(){func() {}, func() { a.Detach(); a.Attach() }, a.Move} {
-		step()
-		out.Send("\n")
-		out.ExpectCount("done\n", i+1)
-	}
-}

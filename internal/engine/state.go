@@ -140,8 +140,6 @@ type Needs struct {
 	Held []fds.Held
 	// LockedTmpfs has the device of each sandbox's tmpfs in which a file has a POSIX lock.
 	LockedTmpfs []uint64
-	// HearsLimits says that the worker must hear of each call that sets RLIMIT_CPU.
-	HearsLimits bool
 }
 
 // Later returns the needs of an actor that ran on after its cut, and was lost. Its clocks and
@@ -165,6 +163,5 @@ func Describe(state []byte) (Needs, error) {
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
 		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Held: s.Descriptors.Held(s.Files), LockedTmpfs: s.lockedTmpfs(),
-		HearsLimits: slices.ContainsFunc(s.Tasks.Processes, mayMoveLimitOn),
 	}, nil
 }

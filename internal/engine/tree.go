@@ -51,8 +51,6 @@ type Config struct {
 	HostFiles *fileref.Cache
 	// Version is the cluster's, which limits what a cut may hold. Nil stays at the oldest.
 	Version *version.Cluster
-	// HearsLimits is that of the [Needs] for which the sandbox has just been started, if any.
-	HearsLimits bool
 }
 
 // A Tree is the processes of one actor. Goroutines may share it.
@@ -74,7 +72,8 @@ type Tree struct {
 	lastPause time.Duration
 	cuts      int // Counts the attempts.
 	finder    fileref.Finder
-	visit     *visit // Or nil, once the tree may have seen this processor.
+	visit     *visit           // Or nil, once the tree may have seen this processor.
+	limited   []processorLimit // Those that the restore found.
 
 	tracing    chan struct{}         // Holds a token while any thread of the actor is traced.
 	roster     tracee.Roster         // Belongs to whoever has the token.
@@ -95,7 +94,6 @@ type Tree struct {
 
 	favored sync.Map // Has the host's id of each session that has a head start.
 
-	limited   processorWatches
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
@@ -141,7 +139,7 @@ func Attach(c Config) (*Tree, error) {
 		sessions: map[string]*Session{}, draining: map[*Session]slot{}, alarms: map[pidns.HostPID]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	if err := script.Steps(t.resumeProcessorLimits, t.openTurnstile, t.reopenStarts, t.openSessions); err != nil {
+	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	t.FindAlarms()

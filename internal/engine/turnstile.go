@@ -33,14 +33,11 @@ import (
 // A thread can have only one listener, so the calls for package broker come this way too.
 
 // attachFilter returns the filter, as the kernel takes it.
-func attachFilter(nests, limits bool) (code []byte, err error) {
+func attachFilter(nests bool) (code []byte, err error) {
 	const callNumber, firstArgument = 0, 16
 	program := []bpf.Instruction{bpf.LoadAbsolute{Off: callNumber, Size: 4}}
 	if nests {
 		program = append(program, broker.Filter()...)
-	}
-	if limits {
-		program = append(program, limitFilter()...)
 	}
 	raw, err := bpf.Assemble(append(program,
 		bpf.JumpIf{Val: unix.SYS_PTRACE, SkipFalse: 5},
@@ -66,7 +63,7 @@ func (t *Tree) openTurnstile() error {
 			return err
 		}
 		if err := t.inInit(t.ctx, func(init *tracee.Process) error {
-			code, err := attachFilter(t.config.Sandbox.Nests(), t.config.hearsLimits())
+			code, err := attachFilter(t.config.Sandbox.Nests())
 			if err == nil && t.config.Sandbox.Nests() {
 				err = broker.GuardSettings(t.config.Sandbox.Cgroup().UnifiedPath())
 			}
@@ -147,9 +144,7 @@ func (t *Tree) admitCalls(abandoned []broker.Call) {
 		}
 	}()
 	take := func(c broker.Call) error {
-		if c.Nr == unix.SYS_SETRLIMIT || c.Nr == unix.SYS_PRLIMIT64 {
-			return t.admitLimit(c)
-		} else if c.Nr != unix.SYS_PTRACE && !b.Wants(c) {
+		if c.Nr != unix.SYS_PTRACE && !b.Wants(c) {
 			return c.Continue()
 		}
 		waiting.Add(c)

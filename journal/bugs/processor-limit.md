@@ -34,10 +34,9 @@ The known test became `TestANewLimitOnProcessorTimeCountsFromTheLastRestore`, an
 |---|---|
 | A hardware watchpoint that counts the kernel's writes to the limit | Built. The test machine refuses one on the kernel's memory (`EPERM`), so it was dropped |
 | Divert the C library's `setrlimit` | Reasoned only. The processes whose clocks start afresh are just those that cannot be diverted |
-| **Have the call wait at the turnstile** | Chosen |
+| Have the call wait at the turnstile, in an actor that is restored with a soft limit below its hard one | Built in 3cf22143, and undone |
 
-**Fix.** Only a soft limit below the hard one can be moved on for each job. An actor that is restored with such a process gets a filter under which a call that sets `RLIMIT_CPU` waits for the worker. That ends the watch, and rewrites its note first. It needs version 6.
+The last one fixed the case. But a signal ends that wait with `EINTR`: in another model's test, a Python job runner with a handler for `SIGCHLD` got that from 25 of 1,000 calls.
+That hits an ordinary program, where the early signal takes a clock that starts afresh and the very same limit.
 
-**Cost.** In those actors alone that call waits while the worker restarts, and a handler without `SA_RESTART` can end the wait with `EINTR`. We took that for milder than a kill.
-
-**Test.** `TestTheSameLimitOnProcessorTimeSetAgainCountsFromTheLastRestore` failed without it. That any new limit comes late stays a known issue, by the proof above.
+**Open:** `same-cpu-limit-kills-early.sh`, and `TestKnownANewLimitOnProcessorTimeComesLate` for any other value.

@@ -169,21 +169,19 @@ func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 		Nests: !a.Flat && engine.CanNest() == nil, Landlock: engine.CanLandlock() == nil,
 	})
 	a.must(err)
-	a.attach(needs)
+	a.Attach()
 }
 
 // Attach joins the sandbox with a new engine and an empty stage, as a worker does that
 // has restarted. It follows Detach.
-func (a *Actor) Attach() { a.t.Helper(); a.attach(engine.Needs{}) }
-
-func (a *Actor) attach(needs engine.Needs) {
+func (a *Actor) Attach() {
 	a.t.Helper()
 	var err error
 	a.Stage, err = stage.Open(a.hostPath(""), cmp.Or(a.Budget, stage.NewBudget(2<<30)))
 	a.must(err)
 	cluster := new(version.Cluster)
 	cluster.Raise(cmp.Or(a.Version, version.Current))
-	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles, Version: cluster, HearsLimits: needs.HearsLimits})
+	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles, Version: cluster})
 	a.must(err)
 	a.pumpAll()
 }

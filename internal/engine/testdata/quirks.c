@@ -149,25 +149,9 @@ static void new_limit(void) {
 	CHECK(wait(&status) > 0 && status == SIGKILL && *used > 0.5);
 }
 
-static void *limit_task(void *unused) {
-	CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, RLIM_INFINITY}) == 0);
-	return NULL;
-}
-
-// Each of its two tasks gets 2 s by its own clock, and so the same limit. A new thread sets the second.
-static void same_limit(void) {
-	pthread_t setter;
-	limit_task(NULL);
-	while (own_time() < 1.2) {}
-	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n' && own_time() < 0.5);
-	CHECK(!pthread_create(&setter, NULL, limit_task, NULL) && !pthread_join(setter, NULL));
-	while (own_time() < 1.2) {}
-	for (; dprintf(1, "done\n") > 0 && getchar() == '\n'; usleep(200000)) {}
-}
-
 int main(int argc, char **argv) {
 	CHECK(pipe(ends) == 0);
 #define STORY(name) if (!strcmp(argv[1], #name)) return name(), 0;
-	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(new_limit) STORY(lasting_limit) STORY(same_limit)
+	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(new_limit) STORY(lasting_limit)
 	return 1;
 }

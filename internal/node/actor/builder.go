@@ -80,7 +80,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *packstore.Ge
 	if err := in.checkDevices(needs, plan); err != nil {
 		return err
 	}
-	return in.join(needs)
+	return in.join()
 }
 
 func (in builder) sandboxConfig(needs engine.Needs, memory int64, firstName string, with *helpers) sandbox.Config {
@@ -100,8 +100,8 @@ func (in builder) startSandbox(ctx context.Context, config sandbox.Config) (err 
 	return nil
 }
 
-// join connects the worker to a sandbox, new or recovered. A new one has been started for those needs.
-func (in builder) join(needs engine.Needs) error {
+// join connects the worker to a sandbox, new or recovered.
+func (in builder) join() error {
 	in.volume.CountReadsBy(func() (uint64, bool) { return engine.Reads(in.sandbox) })
 	watch := in.sandbox.Cgroup().WatchOOM()
 	context.AfterFunc(in.ctx, watch.Close)
@@ -129,7 +129,7 @@ func (in builder) join(needs engine.Needs) error {
 	if in.stage, err = stage.Open(in.dir, in.host.budget); err != nil {
 		return err
 	}
-	if in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles, Version: in.host.config.Version, HearsLimits: needs.HearsLimits}); err != nil {
+	if in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles, Version: in.host.config.Version}); err != nil {
 		return err
 	}
 	in.host.config.Fence.OnThaw(in.ID(), in.tree.FindAlarms)
@@ -253,7 +253,7 @@ func (in builder) attach() error {
 	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {
 		return err
 	}
-	if err := in.join(engine.Needs{}); err != nil {
+	if err := in.join(); err != nil {
 		return err
 	}
 	if in.tree.Session(mainSession) == nil {

@@ -192,7 +192,7 @@ func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages trial
 	if err := b.startSandbox(ctx, config); err != nil {
 		return err
 	}
-	if err := b.join(needs); err != nil {
+	if err := b.join(); err != nil {
 		return err
 	}
 	return in.listen()
