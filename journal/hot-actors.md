@@ -132,3 +132,16 @@ A hot C agent with 200 MiB of files lost 8.4 s in a death before these changes a
 - A move still commits its rounds to the store.
 - For about one delivery after a promotion's commit, the follower's cut is void. A death then goes back to the promoted cut, which is as old as its upload took.
 - Every run kept the spool in memory. That short-lived packs spare a real disk is an inference from the kernel's 30 s of delay. Nothing ran between machines, and the slowdown at this cadence was not measured.
+
+## Adoptions that had not been run
+
+A model ran each once on a local cluster, with a hot actor of 12 MiB and a command that printed 300 lines.
+
+| At the takeover | Result |
+|---|---|
+| The store is nearly full, at two levels | The cut was adopted, and the command's output was whole and in order |
+| The store refuses every commit | The last generation ran, as the manual says |
+| The follower is drained a second after the death | It committed the cut, and a third worker ran that. The output was whole |
+| The store takes 10 Mbit/s | The upload was given up after 15 s, and the last generation ran |
+
+The checker kept its promises through the stories of a hot actor's owner, its store and a notice. A raced rebuild has only the simulator's test. Version 4 and outbound connections were again not run.

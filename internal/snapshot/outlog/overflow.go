@@ -12,8 +12,11 @@ import (
 	"github.com/stet-run/stet/internal/base/room"
 )
 
-// A log that finds the disk full moves to memory until there is room again. Meanwhile its path is a link
-// to itself, so that the next process fails to open it, and does not take an outdated file for all of it.
+// A log that finds the disk full moves to memory until there is room again. Meanwhile its file has
+// the mode outdated, which takes no room, so that the next process does not take that for all of it.
+const outdated = 0o100
+
+var errOutdated = errors.New("its newest output was only in memory, as the disk was full")
 
 func memoryFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate("log", unix.MFD_CLOEXEC)
@@ -44,10 +47,13 @@ func (t *Log) overflowLocked(err error) bool {
 		return false
 	}
 	next, err := t.copyToLocked(file)
-	link := t.path + slidingSuffix
-	if err != nil || !t.removed && (os.RemoveAll(link) != nil || os.Symlink(filepath.Base(t.path), link) != nil || os.Rename(link, t.path) != nil) {
+	if err != nil || t.window.file.Chmod(0o600|outdated) != nil {
 		file.Close()
 		return false
+	}
+	// Version 5 does not know that mode, but cannot open a link to itself. A full XFS makes none.
+	if link := t.path + slidingSuffix; !t.removed && os.Symlink(filepath.Base(t.path), link) == nil && os.Rename(link, t.path) != nil {
+		_ = os.Remove(link) // Otherwise the log stays in memory.
 	}
 	t.window.file.Close()
 	t.window, t.inMemory = next, true

@@ -14,8 +14,13 @@ import (
 )
 
 func TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom(t *testing.T) {
+	t.Run("blocks", func(t *testing.T) { overflowOn(t, "size=8m") })
+	t.Run("inodes too", func(t *testing.T) { overflowOn(t, "size=8m,nr_inodes=4") }) // As on XFS.
+}
+
+func overflowOn(t *testing.T, options string) {
 	dir := t.TempDir()
-	if err := devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=8m") }); err != nil {
+	if err := devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, options) }); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
@@ -25,6 +30,9 @@ func TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom(t *testing.T) {
 			t.Fatal(err, full)
 		}
 		defer log.Close()
+		if err := os.WriteFile(dir+"/empty", nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
 		expectNextWorker := func(when string, opens bool, want string) {
 			var got []byte
 			next, err := outlog.Open(dir+"/log", limit)
@@ -42,7 +50,7 @@ func TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectNextWorker("after output", false, "")
-		if err := os.Truncate(dir+"/other", 8<<20-64<<10); err != nil {
+		if err := errors.Join(os.Remove(dir+"/empty"), os.Truncate(dir+"/other", 8<<20-64<<10)); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)

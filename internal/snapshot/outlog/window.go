@@ -33,6 +33,9 @@ func openWindow(path string) (w window, end int64, err error) {
 	if _, err = w.file.ReadAt(header, 0); err == nil || errors.Is(err, io.EOF) {
 		end, err = w.file.Seek(0, io.SeekEnd)
 	}
+	if info, statErr := w.file.Stat(); statErr == nil && info.Mode()&outdated != 0 {
+		err = &os.PathError{Op: "open", Path: path, Err: errOutdated}
+	}
 	if err != nil {
 		w.file.Close()
 		return w, 0, err
