@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -38,15 +39,24 @@ func (in *parts) receiveConnections(plan life.Plan) {
 	}
 	in.tree.Continue()
 	unasked := plan.Due && plan.Head.Spec.DurableConnections
-	if _, failed := in.host.unconnectable.Load(plan.From.Manifest); !failed && (plan.Why != life.Resume || unasked) {
+	if !in.host.blamed(plan) && (plan.Why != life.Resume || unasked) {
 		in.tree.Receive(in.ctx, unasked || plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
 	}
 }
 
-// blameConnections has the next restores of a generation reset them, if they may be why this one has failed. No actor is stuck for them.
+// durableTries is how many restores of a generation must fail before its durable connections are given up. One may fail by chance.
+const durableTries = 3
+
+// blameConnections has later restores of a generation reset them, if they may be why this one has failed. No actor is stuck for them.
 func (in *parts) blameConnections(plan life.Plan, err error) {
-	if failed, manifest := &in.host.unconnectable, plan.From.Manifest; errors.Is(err, sockets.ErrRelayed) {
-		failed.Store(manifest, true)
+	if failed, manifest := &in.host.unconnectable, plan.From.Manifest; errors.Is(err, sockets.ErrRelayed) && in.ctx.Err() == nil {
+		count, _ := failed.LoadOrStore(manifest, new(atomic.Int32))
+		count.(*atomic.Int32).Add(1)
 		time.AfterFunc(time.Hour, func() { failed.Delete(manifest) })
 	}
+}
+
+func (h *Host) blamed(plan life.Plan) bool {
+	count, failed := h.unconnectable.Load(plan.From.Manifest)
+	return failed && (!plan.Head.Spec.DurableConnections || count.(*atomic.Int32).Load() >= durableTries)
 }

@@ -81,7 +81,7 @@ type Config struct {
 
 // A Host is the actors of one node. Goroutines may share it.
 type Host struct {
-	// unconnectable has the manifests that could not be restored with their connections.
+	// unconnectable counts, by manifest, the restores with connections that have failed.
 	unconnectable sync.Map
 
 	// ctx ends at Close.
