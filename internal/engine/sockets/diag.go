@@ -209,6 +209,27 @@ func (c *capture) dumpInet(family, protocol int) ([]inetEntry, error) {
 
 // findTCP looks up one end of a connection by its hash.
 func (c *capture) findTCP(t tuple) (inetEntry, error) {
+	e, err := c.diag.receiver(t)
+	if e.state == listening {
+		return inetEntry{}, err
+	}
+	return e, err
+}
+
+// Forgotten reports whether a listener in the calling thread's namespace knows nothing of a client, as after it has answered with
+// a SYN cookie and then found its queue full.
+func Forgotten(server, client netip.AddrPort) (bool, error) {
+	var c capture
+	if err := c.openDiag(); err != nil {
+		return false, err
+	}
+	defer unix.Close(c.diag.fd)
+	e, err := c.diag.receiver(tuple{server, client})
+	return e.state == listening, err
+}
+
+// receiver returns the TCP socket that would get a packet: the connection's end, or for want of that a listener.
+func (d *diagSocket) receiver(t tuple) (inetEntry, error) {
 	const loopback = 1
 	request := inetRequest(familyOf(t.local.Addr()), unix.IPPROTO_TCP)
 	binary.BigEndian.PutUint16(request[8:], t.local.Port())
@@ -216,16 +237,12 @@ func (c *capture) findTCP(t tuple) (inetEntry, error) {
 	copy(request[12:], t.local.Addr().AsSlice())
 	copy(request[28:], t.remote.Addr().AsSlice())
 	native.PutUint32(request[44:], max(zoneOf(t.local.Addr()), loopback))
-	replies, err := c.diag.query(request, 0)
+	replies, err := d.query(request, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return inetEntry{}, nil
 	}
 	if err != nil {
 		return inetEntry{}, err
 	}
-	e, err := parseInet(replies[0])
-	if e.state == listening { // what would get the packet, for want of a connection
-		return inetEntry{}, err
-	}
-	return e, err
+	return parseInet(replies[0])
 }

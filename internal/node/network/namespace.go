@@ -172,7 +172,7 @@ func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 	mark := withOptions(socketOption{unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark}, urgentInline)
 	var first error
 	for _, addr := range []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback(), Address} {
-		conn, err := dial(ctx, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)), mark)
+		conn, err := dialQueued(ctx, netns, netip.AddrPortFrom(addr, uint16(port)), mark)
 		if err == nil {
 			return conn, nil
 		}
@@ -181,6 +181,34 @@ func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 		}
 	}
 	return nil, first
+}
+
+// dialQueued connects again for as long as the listener forgets the connection. No cut could save such a one, and its bytes would wait for minutes.
+func dialQueued(ctx context.Context, netns *os.File, to netip.AddrPort, prepare func(_, _ string, _ syscall.RawConn) error) (net.Conn, error) {
+	for {
+		conn, err := dial(ctx, netns, "tcp", to, prepare)
+		if err != nil {
+			return nil, err
+		}
+		var forgotten bool
+		_ = Enter(netns, func() (err error) { // In doubt it is used.
+			forgotten, err = sockets.Forgotten(to, conn.LocalAddr().(*net.TCPAddr).AddrPort())
+			return err
+		})
+		if !forgotten || !isEstablished(conn.(*net.TCPConn)) { // The program may have reset it already.
+			return conn, nil
+		}
+		reset(conn)
+	}
+}
+
+func isEstablished(conn *net.TCPConn) (is bool) {
+	raw, _ := conn.SyscallConn() // It is open.
+	_ = raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)
+		is = err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+	})
+	return is
 }
 
 // A socketOption is an integer for setsockopt.
