@@ -116,6 +116,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"allow: [10.0.0.0/33]":    "10.0.0.0/33",
 		"allow: [169.254.1.0/24]": "cannot be allowed",
 		"allow: ['fd00::/8']":     "not IPv4",
+		"hide: ['/etc/*.secret']": "absolute path",
+		"hide: [etc/secret]":      "absolute path",
 		"resolvers: [dns]":        "resolvers",
 		"---\ndir: /x":            "more than one",
 	} {

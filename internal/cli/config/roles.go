@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,6 +69,11 @@ func (f File) Worker() (worker.Config, error) {
 	}
 	if !slices.Contains([]string{"", "allow", "deny"}, f.Sandboxes) {
 		return c, fmt.Errorf("sandboxes: invalid value %.40q: write allow or deny", f.Sandboxes)
+	}
+	for _, path := range f.Hide {
+		if _, err := os.Lstat(path); err != nil && (!filepath.IsAbs(path) || strings.ContainsAny(path, "*?[")) {
+			return c, fmt.Errorf("hide: %.80q would hide nothing: write an absolute path, without a pattern", path)
+		}
 	}
 	for _, path := range f.Show {
 		if clean := filepath.Clean(path) + "/"; !strings.HasPrefix(clean, "/etc/") && !strings.HasPrefix(clean, "/opt/") {
