@@ -91,7 +91,7 @@ func (db *DB) admit(ctx context.Context, config *embed.Config) error {
 
 // askToRejoin asks each controller once. It returns the members if this one has become a new one, and "" if it is a founder.
 func (db *DB) askToRejoin(ctx context.Context, peerURL string) (members string, _ error) {
-	if db.answersAt(ctx, peerURL) {
+	if len(db.config.Controllers) > 0 && db.answersAt(ctx, peerURL) {
 		return "", fmt.Errorf("another controller runs at %s: give this machine its own bundle, and not that of %s", peerURL, db.config.Name)
 	}
 	founders := map[string]bool{db.config.Name: true}
