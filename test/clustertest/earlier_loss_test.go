@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,8 +76,8 @@ func testDatingOfALoss(t *testing.T, c *cluster) {
 	must(c.Suspend(c.ctx, "a"))(t)
 	afterLoss := c.awaitCalendars()
 	fork := c.forkUnderNextLeader()
-	check(t, fork("b", afterLoss))
-	refused(t, fork("c", beforeLoss), connect.CodeAborted, "rolled back")
+	fork("b", afterLoss, "")
+	fork("c", beforeLoss, "rolled back")
 }
 
 // The worker that could tell how long ago the rollback was has died during the call.
@@ -87,7 +88,7 @@ func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
 	worker := must(c.Rollback(c.ctx, "a", must(c.Checkpoint(c.ctx, "a", ""))(t)))(t).Node
 	began := c.awaitCalendars()
 	c.kill(worker)
-	refused(t, c.forkUnderNextLeader()("b", began), connect.CodeAborted, "lost its instance on "+worker)
+	c.forkUnderNextLeader()("b", began, "lost its instance on "+worker)
 }
 
 // awaitCalendars returns a time before which every controller has dated all that the leader has written so far.
@@ -108,26 +109,44 @@ func (c *cluster) awaitCalendars() time.Time {
 	return time.Now()
 }
 
-// forkUnderNextLeader kills the leader. It returns what repeats, at the next, a fork of "a" that began at some time.
-// Each attempt goes straight there on a new connection, so no delay can make the call seem older.
-func (c *cluster) forkUnderNextLeader() func(name string, began time.Time) error {
+// forkUnderNextLeader kills the leader. It returns what repeats a fork of "a" that began at some time, at the next leader and
+// through its follower. Both must tell of that loss, or succeed if it is empty.
+func (c *cluster) forkUnderNextLeader() func(name string, began time.Time, loss string) {
 	_, leader := c.states()
 	if c.kill(leader); len(c.controllers) == 1 {
 		c.start(leader)
 		leader = ""
 	}
-	var next string
-	c.eventually("another leads", func() bool { _, next = c.states(); return next != "" && next != leader })
-	return func(name string, began time.Time) error {
-		var err error
-		c.eventually("it is answered", func() bool {
-			api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[next[1]-'1'])
-			req := connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: name})
-			req.Header().Set("Stet-Attempt", "2")
-			req.Header().Set("Stet-Waited", fmt.Sprint(time.Since(began).Milliseconds()))
-			_, err = api.Fork(c.ctx, req)
-			return connect.CodeOf(err) != connect.CodeUnavailable
-		})
-		return err
+	c.eventually("another leads", func() bool { _, next := c.states(); return next != "" && next != leader })
+	return func(name string, began time.Time, loss string) {
+		for i, address := range c.controllers {
+			if fmt.Sprint("c", i+1) != leader {
+				c.repeatFork(address, fmt.Sprint(name, i), began, loss)
+			}
+		}
+	}
+}
+
+// repeatFork makes each attempt on a new connection, so the call can seem older only by the time that the attempt takes.
+// It repeats one that has been blamed for another loss only if that time was beyond the leader's slack.
+func (c *cluster) repeatFork(controller, name string, began time.Time, loss string) {
+	var err error
+	const slack = 100 * time.Millisecond
+	attempts := 0
+	c.eventually("it is answered", func() bool {
+		attempts++
+		web := c.as(pki.Admin, "admin", pki.Controller)
+		defer web.CloseIdleConnections()
+		req, sent := connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: fmt.Sprint(name, "-", attempts)}), time.Now()
+		req.Header().Set("Stet-Attempt", "2")
+		req.Header().Set("Stet-Waited", fmt.Sprint(sent.Sub(began).Milliseconds()))
+		_, err = stetv1connect.NewStetServiceClient(web, "https://"+controller).Fork(c.ctx, req)
+		blamed := connect.CodeOf(err) == connect.CodeAborted && (loss == "" || !strings.Contains(err.Error(), loss))
+		return connect.CodeOf(err) != connect.CodeUnavailable && (!blamed || time.Since(sent) < slack)
+	})
+	if loss == "" {
+		check(c.t, err)
+	} else {
+		refused(c.t, err, connect.CodeAborted, loss)
 	}
 }

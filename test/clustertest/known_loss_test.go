@@ -23,5 +23,5 @@ func TestKnownALeaderWithoutItsCalendarBlamesAnEarlierLoss(t *testing.T) {
 	c.wipe("c1")
 	c.start("c1")
 	c.awaitReady()
-	check(t, c.forkUnderNextLeader()("b", began))
+	c.forkUnderNextLeader()("b", began, "")
 }
