@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // The follower's connection to the leader is older than the loss.
@@ -149,4 +150,21 @@ func (c *cluster) repeatFork(controller, name string, began time.Time, loss stri
 	} else {
 		refused(c.t, err, connect.CodeAborted, loss)
 	}
+}
+
+// It runs alone, as all clusters in this process share one agreed time, which another test puts a day back.
+func TestALeaderWithoutAnIndexDatesARestart(t *testing.T) {
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	before := time.Now()
+	c.awaitUptime("a")
+	must(c.Restart(c.ctx, "a"))(t)
+	must(c.Suspend(c.ctx, "a"))(t)
+	after := time.Now()
+	c.wipe("c1")
+	c.start("c1")
+	c.awaitReady()
+	c.repeatFork(c.controllers[0], "b", after, "")
+	c.repeatFork(c.controllers[0], "c", before, "rolled back")
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -61,10 +62,11 @@ type DB struct {
 	// following says that another controller is known to lead, and full that the user's etcd has no room for new actors.
 	following, full atomic.Bool
 	calendar        calendar
+	started         time.Time
 }
 
 // New returns a DB that serves only [DB.Ready] and [DB.Rejoin] until it has been opened.
-func New(config Config) *DB { return &DB{config: config} }
+func New(config Config) *DB { return &DB{started: time.Now(), config: config} }
 
 // Open returns once etcd can be used. If the embedded server fails later, so does the group. The caller must call stop.
 func (db *DB) Open(ctx context.Context, group *errgroup.Group) (stop func(), err error) {

@@ -65,6 +65,8 @@ type Contents struct {
 	placement.Index
 	// WrittenBy has, for each of the Actors, a reading of this controller's monotonic clock that is no earlier than its last write.
 	WrittenBy []time.Time
+	// WatchedFrom is since when this process has seen the writes of this index.
+	WatchedFrom time.Time
 	// Version is the cluster's, or [version.Oldest] if that is below [version.SealedIndex].
 	Version version.Version
 	Members []Member

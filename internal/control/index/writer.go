@@ -82,7 +82,9 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	for i, r := range x.loaded {
 		x.Actors[i] = *r
 	}
-	x.Version = w.version.Load()
+	if x.Version, x.WatchedFrom = w.version.Load(), w.db.started; x.blank() {
+		x.WatchedFrom = time.Now()
+	}
 	return x, nil
 }
 

@@ -111,6 +111,8 @@ type Term struct {
 	watchers  map[*routeWatcher]bool
 	lifetimes lifetimes
 	epochs    epochLog
+	// watchedFrom is as in [index.Contents], and never changes.
+	watchedFrom time.Time
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -130,7 +132,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		return nil, err
 	}
 	t := &Term{
-		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, indexVersion: x.Version,
+		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, watchedFrom: x.WatchedFrom, indexVersion: x.Version,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
@@ -199,6 +201,9 @@ func (t *Term) Context() context.Context { return t.ctx }
 
 // Began returns when the term did, with a monotonic reading.
 func (t *Term) Began() time.Time { return t.start }
+
+// WatchedFrom returns since when this controller has seen the writes of the index.
+func (t *Term) WatchedFrom() time.Time { return t.watchedFrom }
 
 // queueLocked adds a write to the next batch. It must be called within [Term.do].
 func (t *Term) queueLocked(w index.Write) { t.next.entries = append(t.next.entries, w) }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -92,6 +93,10 @@ func (svc lossFinder) firstLoss(ctx context.Context, h heads.Head, counts func(h
 		early, late = s.EpochAt(h.ID, began.Earliest.Add(slack)), s.EpochAt(h.ID, began.Latest.Add(slack))
 		wishesPrecede = len(h.Wishes) > 0 && s.GrantedBy(h.ID, h.Wishes[len(h.Wishes)-1].ID, began.Earliest)
 	})
+	if n := len(h.Wishes); n > 0 && !wishesPrecede && began.Earliest.Before(svc.term.WatchedFrom()) { // Only wall clocks can tell. No failover is judged by them.
+		at := h.Wishes[n-1].At
+		wishesPrecede = !at.IsZero() && wallclock.Now().Sub(at) > time.Since(began.Earliest) && h.Wishes[n-1].Epoch >= lastRequested(h)
+	}
 	var doubtful *heads.Loss
 	for i, l := range h.Losses {
 		if l.Epoch < early || l.Requested() && wishesPrecede || !counts(l) {
@@ -120,6 +125,16 @@ func (svc lossFinder) firstLoss(ctx context.Context, h heads.Head, counts func(h
 	}
 	began.Reconnect()
 	return doubtful, began.Narrow()
+}
+
+// lastRequested returns the epoch that the last rollback or restart has ended. A leader of version 5 adds no wish for that.
+func lastRequested(h heads.Head) (epoch uint64) {
+	for _, l := range h.Losses {
+		if l.Requested() {
+			epoch = l.Epoch
+		}
+	}
+	return epoch
 }
 
 // intact returns an error that says how far an actor went back, if it did within a call.

@@ -16,6 +16,8 @@ type Wish struct {
 	// ID is its RollbackID, and Epoch the last before it.
 	ID    uint64 `json:"id,string"`
 	Epoch uint64 `json:"epoch"`
+	// At is when it was granted, by most clocks.
+	At time.Time `json:"at,omitzero"`
 	// Undone marks a restart whose program has never started.
 	Undone bool `json:"undone,omitempty"`
 }
@@ -99,7 +101,7 @@ func (t *Table) grant(ctx context.Context, seen Head, choose func(*Head) (Kept, 
 		}
 		h.RollbackID, h.Trial, pushed = id, trial, h.Latest()
 		if id != 0 {
-			h.Wishes = append(slices.Clone(h.Wishes[max(0, len(h.Wishes)+1-maxWishes):]), Wish{ID: id, Epoch: h.Epoch})
+			h.Wishes = append(slices.Clone(h.Wishes[max(0, len(h.Wishes)+1-maxWishes):]), Wish{ID: id, Epoch: h.Epoch, At: wallclock.Now()})
 		}
 		return nil
 	})
