@@ -11,5 +11,6 @@ A bound socket, and the holder of a deleted file's name, now replace their stand
 **What failed.** The first form made each file in its own directory once its place was due, and parked the others in places that no name had. Random histories showed that exchanges leave no such place: 8 of 12 runs differed.
 
 **Cost.** An optional field, of one to five bytes for each name. A restore makes one more call for each place that has been used up, 262,144 at most in a tmpfs, and three more for each name in its root.
+A tmpfs that had had 250,000 files and kept 50 was resumed in 5.4 to 6.7 s, against 3.3 to 4.1 s before, in three runs each on an overloaded machine.
 
 **Test.** `TestFiles/places` compares the listings of 36 random histories, and failed before. With fresh seeds, 1,440 more were equal.

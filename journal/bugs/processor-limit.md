@@ -36,7 +36,7 @@ The known test became `TestANewLimitOnProcessorTimeCountsFromTheLastRestore`, an
 | Divert the C library's `setrlimit` | Reasoned only. The processes whose clocks start afresh are just those that cannot be diverted |
 | Have the call wait at the turnstile, in an actor that is restored with a soft limit below its hard one | Built in 3cf22143, and undone |
 
-The last one fixed the case. But a signal ends that wait with `EINTR`: in another model's test, a Python job runner with a handler for `SIGCHLD` got that from 25 of 1,000 calls.
+The last one fixed the case. But a signal ends that wait with `EINTR`: in another model's test, a Python job runner with a handler for `SIGCHLD` got that from 25 of 1,000 calls. A call that the kernel then refused also ended the watch.
 That hits an ordinary program, where the early signal takes a clock that starts afresh and the very same limit.
 
 **Open:** `same-cpu-limit-kills-early.sh`, and `TestKnownANewLimitOnProcessorTimeComesLate` for any other value.
