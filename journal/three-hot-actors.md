@@ -35,3 +35,5 @@ Between machines, one with 5 GiB of files had none after 70 s, in two runs of th
 - The first look came while all its files were recent, or before its keys. The next waited for another 128 MiB. A large copy without a mirror now looks at each update.
 - Removed actors' copies and mirrors kept their room for two to four minutes. They now go 5 s after they leave the follower's list.
 - Unchanged: copies may take a third of the spare room, which is 5 GB of 20 free. That may not hold such an actor beside others. The worker now logs "no room to follow a busy actor".
+
+The stalled fill did not come again in six fills of three smaller actors (80 MiB of memory and 30 of files each, 128 MiB of stage) on five busy cores. The worst age was 3.9 s. That says little of the full size.

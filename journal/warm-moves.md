@@ -123,7 +123,7 @@ and the move begins anew with twice the time. Without that second the rounds wer
 The stalls of over 10 s on a saturated local cluster were not the moves'. With 44 busy loops on 4 cores, no blackout of 60 passed 1.1 s. Two checkers beside 36 loops did see stalls of a minute, also with no move under way,
 and old datagrams that arrived up to 35 s late. The hub, which all their traffic crosses, ran at ordinary priority, and they shared a session with the loops. With both raised, beside 30 loops, 59 connections of 59 were kept.
 We changed both at once, so their shares are not known.
-A target that needs over 10 s for every rebuild still stops its actor for that long, at the third attempt (`TestKnownASlowTargetStallsAMovesConnections`). The only alternative is not to move it.
+A target that needs over 10 s for every rebuild still stops its actor for that long, at the third attempt (`TestKnownASlowTargetStallsAMovesConnections`). The only alternative is not to move it: with the blackout capped at 8 s, that test had not ended after 200 s.
 
 ## A copy on a likely successor
 

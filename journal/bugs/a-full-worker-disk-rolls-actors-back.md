@@ -23,3 +23,4 @@ A log in memory does not outlive its worker, so a restart on such a disk restore
 **What the fix broke,** as another model found. Each commit's event moved the events' log to memory too, so a restart rolled back even silent actors. And a log waited for the disk's floor before it came back.
 An event that finds no room is dropped again, and a log returns as soon as it fits. `TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom` fails without either.
 It also found that a full XFS makes no link, so output still ended the instance there. The mark is now a bit of the file's mode, and that test has a disk without inodes. On XFS, a worker that is taken back to version 5 while a log is in memory misses its end.
+And a worker did not start on such a disk, as it removed its directory for imports and made it again. Each import now makes that: `TestImportsAskForNoRoomAtAWorkersStart`.

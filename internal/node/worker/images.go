@@ -52,7 +52,7 @@ func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func
 		dir: filepath.Join(dir, "import"), repo: repo, shares: newImportShares(spare),
 		transport: &http.Transport{DialContext: node.DialOut, TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: time.Minute, IdleConnTimeout: time.Minute},
 	}
-	return m, errors.Join(os.RemoveAll(m.dir), os.Mkdir(m.dir, 0o700))
+	return m, os.RemoveAll(m.dir) // Each import makes it, so that a worker starts on a full disk.
 }
 
 // PullImage implements the API.
@@ -96,6 +96,9 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 		return nil, err
 	}
 	defer done()
+	if err := os.MkdirAll(m.dir, 0o700); err != nil {
+		return nil, err
+	}
 	file, err := os.CreateTemp(m.dir, "")
 	if err != nil {
 		return nil, err
@@ -209,6 +212,9 @@ func (m *importer) release(ctx context.Context, tenant, id string, awaited bool)
 }
 
 func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant string, description images.Image, found *image.Image) (entry images.Entry, _ error) {
+	if err := os.MkdirAll(m.dir, 0o700); err != nil {
+		return entry, err
+	}
 	done, err := m.shares.build(ctx, tenant, end)
 	if err != nil {
 		return entry, err
