@@ -20,7 +20,7 @@ It is unknown whether they arrived between the cut and the death, so the code er
 
 **Cost.** Each pause reads `sockstat`. If that counts a socket which nobody holds, the pause also walks the host's TCP table, which took `ss` about 3 ms for each family.
 
-**Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of.
+**Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of: `TestKnownLastBytesThatAMoveLeftBehindAreLostUnnoticed`. No fix was built. Naming it in the move's cut would fail jobs whose bytes all arrive, so the new worker would have to follow it at the old one.
 
 ## A restart in the second flush
 

@@ -20,3 +20,5 @@ A record of requests in both directions found no reset, and no effect repeated o
 | Three zones | 5 isolations of a zone for 12 s | 264 |
 | A program inside `bwrap` | 5 deaths and 5 moves | 339 |
 | A recovery of the store from one disk of three | 2 recoveries and 3 deaths | 498 |
+
+Three durable actors also went through 199 overlapping faults, 73 of them partitions, with 38,399 requests. No client saw a reset, and no effect was repeated or lost. The outside server logged 120 resets. In a further run of 39 faults, all 54 of those were of connections that had carried no request, as a repeated `connect` leaves them.
