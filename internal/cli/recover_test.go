@@ -308,20 +308,26 @@ func TestAColdBackupOfAClusterServesOnlyAfterARecovery(t *testing.T) {
 // The store's machines come back with their marks and anchors, so only the index or the worker can tell.
 func TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery(t *testing.T) {
 	t.Parallel()
-	t.Run("with the worker's", func(t *testing.T) { putSnapshotsBack(t, "store-?", "worker-1/store-pulse") })
-	t.Run("with the controllers'", func(t *testing.T) { putSnapshotsBack(t, "store-? controller-?", "") })
+	t.Run("with the worker's", func(t *testing.T) { putSnapshotsBack(t, "", "store-?", "worker-1/store-pulse") })
+	t.Run("with the controllers'", func(t *testing.T) { putSnapshotsBack(t, "", "store-? controller-?", "") })
+	t.Run("with older ones of the controllers", func(t *testing.T) { putSnapshotsBack(t, "controller-?", "store-?", "") })
 }
 
-// putSnapshotsBack takes patterns of what goes back in the nodes' directory, and of what is lost.
-func putSnapshotsBack(t *testing.T, back, gone string) {
+// putSnapshotsBack takes patterns in the nodes' directory: of what goes back further, what goes back, and what is lost.
+func putSnapshotsBack(t *testing.T, further, back, gone string) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
-	inNodes := func(script string) { inDir(t, c, "cd nodes; "+script, back, gone) }
+	inNodes := func(script string) { inDir(t, c, "cd nodes; "+script, back, gone, further) }
+	if inNodes("mkdir ../old"); further != "" {
+		c.Run("down")
+		inNodes("cp -a $3 ../old")
+		c.Up()
+	}
 	c.Run("run", "--name=a", "--interval=0", "--", "sleep", "infinity")
 	addFile(c, "a", "first")
 	tenant := c.Tenant("revoked")
 	c.Run("down")
-	inNodes(`mkdir ../old; cp -a stet-anchors $1 ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
+	inNodes(`cp -a stet-anchors $1 ../old; for n in store-?; do ln -f $n/mark ../old/$n/mark; done`)
 	c.Up()
 	lost := addFile(c, "a", "second")
 	var tokens []struct{ ID string }
@@ -346,7 +352,7 @@ func putSnapshotsBack(t *testing.T, back, gone string) {
 		return nil
 	})
 	c.Run("down", "--no-save")
-	inNodes(`rm -rf stet-anchors $1 $2; mv ../old/* .`)
+	inNodes(`rm -rf stet-anchors $1 $2 $3; mv ../old/* .`)
 
 	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "stet node recover") {
 		t.Fatalf("up gives %v", err)

@@ -32,7 +32,8 @@ The index was the only witness, so the operator had to delete `mark`. Now each r
 A leader that has gone back raises the pulse to the present at once, past every receipt. So it notes its long steps in the index, and a receipt from inside one is proof too. One from before a recovery proves nothing.
 
 A worker whose receipt is in doubt gets no new lease until the store has settled that. At first each leader signed with its own key, and the test saw an epoch used again; I had guessed at a lost swap.
-Then a revoked token came back, as the leader had read the old ones before the worker spoke. It now vouches for none.
+Then a revoked token came back, as the leader had read the old ones before the worker spoke. It now vouches for none, and takes none from memory until it has read them after the recovery.
+A model as tester then put back an index that was older than the store. It was emptied, and the first step with it. The pulse now waits until the index is trusted.
 
 **Cost.** About 80 bytes each way in a renewal, and a small file that each worker replaces every 2 s.
 

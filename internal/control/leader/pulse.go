@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/index"
@@ -39,7 +40,10 @@ func (t *Term) witnessStore() {
 	}
 	for rest, unheeded := time.Duration(0), 0; timers.Sleep(t.ctx, rest) == nil; {
 		ctx, cancel := context.WithTimeout(t.ctx, pulseTimeout)
-		next, err := recovery.Pulse(ctx, t.config.Store, *t.pulse.Load(), mirror)
+		next, err := recovery.Pulse(ctx, t.config.Store, *t.pulse.Load(), func() {
+			mirror()
+			_ = chans.Await(ctx, t.serial.Trusted()) // An old index is emptied, and would forget this step. The pulse fails if ctx has ended.
+		})
 		switch rest = pulseRetry; {
 		case err == nil:
 			t.pulse.Store(&next)
@@ -111,10 +115,10 @@ func (t *Term) heedReceipt(ctx context.Context, shown string) (next string, _ er
 	return last.text, nil
 }
 
-// Misled reports whether the term may have read the store after that went back, and no recovery has followed.
+// Misled reports whether the term may have read the store after that went back, and has not read it again since a recovery.
 func (t *Term) Misled() bool {
-	at := t.misledAt.Load()
-	return at != nil && at.Recovery == t.pulse.Load().Recovery
+	at, last := t.misledAt.Load(), t.pulse.Load().Recovery
+	return at != nil && (at.Recovery == last || *t.Heads.followed.Load() != last)
 }
 
 // Witnessed returns a view of the store for what the leader vouches for in a recovery. Its Get fails while the store has gone back.

@@ -88,7 +88,14 @@ func (svc tokenService) Authenticate(ctx context.Context, req *connect.Request[v
 	if req.Msg.TokenId != "" {
 		find, by = svc.tokens.Get, req.Msg.TokenId
 	}
-	t, err := find(ctx, by)
+	var t token.Token
+	var err error
+	if svc.term.Misled() {
+		_, err = svc.tokens.List(ctx)
+	}
+	if err == nil {
+		t, err = find(ctx, by)
+	}
 	if errors.Is(err, token.ErrUnknown) {
 		// A leader that has been replaced would not know of a new token.
 		err = cmp.Or(svc.term.Sync(ctx), rpc.Errorf(connect.CodeUnauthenticated, "the token is unknown or revoked: get one from stet token create"))
