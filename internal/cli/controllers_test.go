@@ -28,6 +28,7 @@ func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 		"empty ones found their own": {apart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := localtest.Start(t, "--workers=1", "--lease=5s")
 			api := c.Client()
 			var leader string
@@ -78,6 +79,13 @@ func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 				c.Run("fault", "resume", leader)
 			}
 
+			// For some seconds one that is about to give up its log can still call the leader, and is listed as ready.
+			round := 0
+			c.Eventually(func() error {
+				round++
+				update(fmt.Sprint("everywhere=", round))
+				return exec.Command("sh", "-ec", `for d in "$0"/nodes/controller-?/etcd; do test -e "$d/joined"; grep -rq everywhere "$d/member"; done`, c.Dir).Run()
+			})
 			c.AwaitReady()
 			c.Run("fault", "kill", most[0]) // The third is needed for a quorum.
 			update("after=yes")

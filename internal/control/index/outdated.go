@@ -16,7 +16,7 @@ import (
 )
 
 // ErrOutdated ends a controller whose directory has been put back to an earlier state, or most of whose peers' have. Its next start joins as a new member.
-var ErrOutdated = errors.New("this controller's directory does not fit the others', as after a backup was put back: start it again, and it joins them anew")
+var ErrOutdated = errors.New("this controller's directory does not fit the others', as after a backup was put back or 'stet node rm': unless it was removed, start it again, and it joins them anew")
 
 // An outdatedWatch learns from etcd's log that this member has forgotten what it had acknowledged, or has been replaced.
 // Etcd has no other way to tell: it panics at the first, and stops at the second.
