@@ -137,8 +137,8 @@ func TestAVolumeThatHasStayedMountedNeedsOnlyOnePeer(t *testing.T) {
 	}
 }
 
+// It runs alone: until they execute, its children hold the ports of nodes that other tests restart.
 func TestABackupThatIsCopiedOverLaterFilesIsRefused(t *testing.T) {
-	t.Parallel()
 	c, backup := startCluster(t, 3, onDisk), t.TempDir()
 	n := c.nodes[0]
 	c.shutDown(0)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,5 +102,15 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 	}
 	if _, err := s.Put(t.Context(), "head", nil, blob.Condition{ETag: `"23690fd759f17135ec9879b56ff2600c"`}); err != nil {
 		t.Errorf("a swap from the tag that the release gave: %v", err)
+	}
+}
+
+func TestANodeThatKnowsNoStoreVouchesForNoVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.start(0)
+	c.waitReason(0, "not all founding nodes")
+	if lowest, _ := c.admin.Lowest(t.Context(), slices.Values(c.nodes[0].cfg.Peers)); lowest > version.Oldest {
+		t.Errorf("all nodes are said to have version %d", lowest)
 	}
 }

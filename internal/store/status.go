@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/mend"
@@ -26,7 +25,6 @@ func (n *node) serveStatus(ctx context.Context, _ struct{}) (Status, error) {
 // status asks the groups' leaders, so that a node that is behind never calls itself ready.
 func (n *node) status(ctx context.Context) Status {
 	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining, Reason: n.view.Waiting(), Issued: n.cfg.Identity.Issued().Unix()}
-	s.Lowest = uint32(version.Current)
 	if r := n.view.Roster(); r != nil {
 		s.Lowest = uint32(max(r.Lowest(), r.Format()))
 	}

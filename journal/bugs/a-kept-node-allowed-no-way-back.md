@@ -11,3 +11,5 @@ It writes the cluster's version to `control/version`, and the store rises no fur
 A leader that begins without an index does not wait for the store's answer, nor one that has had none for a minute.
 
 **Tests.** `TestAStoresVersionWaitsForItsClusters` and `TestAnOldStoreNodeHoldsTheClustersVersion`. The tester's script passed in both orders beside eef90c09 and 235eed42, and both versions rose after the last node.
+
+A model as tester found that a node on an empty disk told its own version as the store's lowest. It now tells none (`TestANodeThatKnowsNoStoreVouchesForNoVersion`).

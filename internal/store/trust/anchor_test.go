@@ -132,3 +132,18 @@ func TestEachMountingOfAVolumeHasItsOwnName(t *testing.T) {
 		t.Errorf("the names are %q", names)
 	}
 }
+
+func TestADamagedMarkIsNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if makeMark(vfs.Default, dir, 57); !markPrecedes(vfs.Default, dir, 58) {
+		t.Error("an earlier mark passes")
+	}
+	for bit := range 8 * len(markText(57)) {
+		text := markText(57)
+		text[bit/8] ^= 1 << (bit % 8)
+		if must(t, os.WriteFile(path.Join(dir, MarkFile), text, 0o600)); markPrecedes(vfs.Default, dir, 57) {
+			t.Errorf("%q counts as earlier", text)
+		}
+	}
+}

@@ -1,11 +1,11 @@
 package trust
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"path"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -26,7 +26,7 @@ func makeMark(disk vfs.FS, dir string, run uint64) (string, uint64) {
 	if err != nil {
 		return "", 0
 	}
-	if _, err := f.Write(strconv.AppendUint(nil, run, 10)); err != nil {
+	if _, err := f.Write(markText(run)); err != nil {
 		run = 0
 	}
 	if errors.Join(f.Sync(), f.Close(), blobdir.SyncDir(disk, dir)) != nil {
@@ -43,9 +43,13 @@ func markPrecedes(disk vfs.FS, dir string, run uint64) bool {
 	}
 	defer f.Close()
 	text, err := io.ReadAll(f)
-	its, _ := strconv.ParseUint(string(text), 10, 64) // That of version 5 is empty.
-	return err == nil && its < run
+	var its uint64
+	_, _ = fmt.Sscan(string(text), &its)                                                   // The comparison tells.
+	return err == nil && its < run && (len(text) == 0 || bytes.Equal(text, markText(its))) // That of version 5 is empty.
 }
+
+// markText has the run twice, so that damage passes for no other.
+func markText(run uint64) []byte { return fmt.Appendln(nil, run, run) }
 
 // describeMark prefers the time of birth, which a change of owner leaves alone and no copying can set.
 func describeMark(disk vfs.FS, dir string) string {
