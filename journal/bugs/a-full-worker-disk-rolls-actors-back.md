@@ -24,3 +24,4 @@ A log in memory does not outlive its worker, so a restart on such a disk restore
 An event that finds no room is dropped again, and a log returns as soon as it fits. `TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom` fails without either.
 It also found that a full XFS makes no link, so output still ended the instance there. The mark is now a bit of the file's mode, and that test has a disk without inodes. On XFS, a worker that is taken back to version 5 while a log is in memory misses its end.
 And a worker did not start on such a disk, as it removed its directory for imports and made it again. Each import now makes that: `TestImportsAskForNoRoomAtAWorkersStart`.
+That mark was at first the owner's execute bit, so a third model's `chmod -R 700` and a restart rolled actors back. It is the sticky bit.

@@ -14,7 +14,8 @@ import (
 
 // A log that finds the disk full moves to memory until there is room again. Meanwhile its file has
 // the mode outdated, which takes no room, so that the next process does not take that for all of it.
-const outdated = 0o100
+// No usual chmod of a directory tree sets it.
+const outdated = os.ModeSticky
 
 var errOutdated = errors.New("its newest output was only in memory, as the disk was full")
 

@@ -55,5 +55,9 @@ func overflowOn(t *testing.T, options string) {
 		}
 		time.Sleep(time.Second)
 		expectNextWorker("with a little room", true, "output")
+		if err := os.Chmod(dir+"/log", 0o755); err != nil {
+			t.Fatal(err)
+		}
+		expectNextWorker("after an operator's chmod", true, "output")
 	})
 }
