@@ -12,6 +12,6 @@
 
 **A tester broke the first version twice.** During a move, the pieces of 200 uploads piled up on the worker, and 52 uploads failed at once. The controller now waits for room. And a file that was sent as `application/json` counted as a message. `TestAWriteWaitsForRoomOnItsWorker` and `TestAFileIsNoMessageWhateverItsType` show them.
 
-**Cost.** On a controller with 4 GiB, a tenant can have about 190 blocked writes of a megabyte in JSON. It could have 512.
+**Cost.** On a controller with 4 GiB, a tenant can have about 190 blocked writes of a megabyte in JSON. It could have 512. While they fill that share, its other large writes wait: a tester saw 25 s beside 340 of them, after which the wait for a worker's room was halved.
 
 **Tests.** `TestUnreadAnswersHoldOnlyTheirTenantsShare`, `TestBlockedRequestsHoldOnlyTheirTenantsShare`, `TestAnAnswerThatIsPutOffIsAskedForAgain`, `TestBlockedWritesHoldOnlyTheirActorsShareOfInput`.

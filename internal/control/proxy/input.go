@@ -88,7 +88,8 @@ func (w *write) failed(err error) error {
 }
 
 // turnWait is how long a write waits here while others hold its actor's share of the worker, as they do during a move.
-const turnWait = 30 * time.Second
+// It holds its tenant's share of this controller meanwhile, so it gives up well before those that wait for that.
+const turnWait = 15 * time.Second
 
 // writeInTurn repeats a write for which the worker has no room. That has taken none of it.
 func writeInTurn(ctx context.Context, worker api.CommandServiceClient, call func() *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
