@@ -16,3 +16,5 @@ Moves and resumptions also used up the eight stretches that an actor remembers a
 **Cost.** A durable actor learns of its gateway's crash only once the leader has missed that, and not after 4 s.
 
 **Left,** by reading. Bytes that are written in the instant between a lease's end and the freeze stay unacknowledged, so a program's `TCP_USER_TIMEOUT` runs on them.
+
+**A regression,** found by another model as tester. A gateway also hangs up when its client leaves during the opening, and then never calls. The actor kept a dead connection, which blocked a server with one thread for 99 s. A stream that has passed no byte now gets only 4 s, also if its opening fails sooner. `TestADurableConnectionThatWasNeverUsedIsSoonGivenUp` shows it.

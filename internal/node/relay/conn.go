@@ -254,8 +254,11 @@ func (c *conn) isStopped() bool {
 }
 
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
-	doubted := c.durable && c.Role == inbound && hungUp(last) // Its gateway has crashed, or has stopped hearing this worker.
-	if c.durable && !doubted {
+	// A gateway never calls for a stream whose opening it has given up, and the reset of an empty one repeats nothing.
+	kept, delivered := c.socket.Offsets()
+	durable := c.durable && (c.Opened == tunnel.Instant{} || kept+delivered > 0)
+	doubted := durable && c.Role == inbound && hungUp(last) // Its gateway has crashed, or has stopped hearing this worker.
+	if durable && !doubted {
 		wait = longPatience
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

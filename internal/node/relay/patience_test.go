@@ -136,3 +136,19 @@ func TestAnEgressNodeWaitsForADurableActor(t *testing.T) {
 		}
 	})
 }
+
+// The gateway lives, but its client has left while the stream was being opened.
+func TestADurableConnectionThatWasNeverUsedIsSoonGivenUp(t *testing.T) {
+	gateway := tunnel.NewGateway()
+	for _, last := range []error{nil, io.EOF} {
+		synctest.Test(t, func(t *testing.T) {
+			_, c := durableConn(t, Config{Gateways: func(context.Context) ([]string, bool, error) { return []string{gateway}, false, nil }},
+				record{Role: inbound, Stream: tunnel.NewStream(gateway), Opened: tunnel.Instant{Epoch: 1}})
+			ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+			defer cancel()
+			if _, err := c.awaitPeer(ctx, patience, nil, last); !errors.Is(err, errAbandoned) {
+				t.Errorf("after %v: %v", last, err)
+			}
+		})
+	}
+}
