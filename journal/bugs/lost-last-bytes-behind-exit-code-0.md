@@ -18,6 +18,8 @@ It is unknown whether they arrived between the cut and the death, so the code er
 
 `TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection` and `TestLostLastBytesFollowTheirActorAndNoFork` show it, and `TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut` is their control.
 
+**Attempt to break it,** by another model as tester. Only the worker's socket was counted, so an upload that fitted into the egress node's was still lost behind code 0. Until its end is confirmed, all that a closed connection has sent since the far end last spoke counts now. The test is `TestBytesThatAForwarderHasTakenAreOwedUntilTheyAreAnsweredOrFlushed`.
+
 **Cost.** Each pause reads `sockstat`. If that counts a socket which nobody holds, the pause also walks the host's TCP table, which took `ss` about 3 ms for each family.
 
 **Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of: `TestKnownLastBytesThatAMoveLeftBehindAreLostUnnoticed`. No fix was built. Naming it in the move's cut would fail jobs whose bytes all arrive, so the new worker would have to follow it at the old one.

@@ -22,9 +22,12 @@ func (s *Set) Owes() bool {
 	return slices.ContainsFunc(s.list(), func(c *conn) bool { return c.socket.owes() })
 }
 
-// owed reports whether the socket has bytes for a far end that would be missed.
+// owed reports whether bytes that a far end would miss are in the socket, or may be in its forwarder's.
 func (c *conn) owed() bool {
 	kept, _ := c.socket.Offsets()
+	if c.socket.owes() {
+		kept = c.socket.keptAtInput.Load()
+	}
 	return c.Role == outbound && c.socket.received() > kept+sockets.Goodbye
 }
 

@@ -84,3 +84,24 @@ func TestACutSavesWhatFollowsAnUrgentByte(t *testing.T) {
 		t.Errorf("the far end gets %q", got)
 	}
 }
+
+func TestBytesThatAForwarderHasTakenAreOwedUntilTheyAreAnsweredOrFlushed(t *testing.T) {
+	const size = 1000
+	for _, answered := range []bool{false, true} {
+		c, program := connected(t)
+		defer c.close(false)
+		c.Role = outbound
+		_, err := program.Write(make([]byte, size))
+		check(t, errors.Join(err, program.CloseWrite()))
+		_, _ = c.socket.Await(t.Context(), size)
+		if check(t, c.socket.Discard(size)); answered {
+			check(t, c.socket.Deliver(t.Context(), []byte("ok")))
+		}
+		if c.owed() == answered {
+			t.Errorf("answered %v, owed %v", answered, c.owed())
+		}
+		if c.socket.Flushed(); c.owed() {
+			t.Error("they are owed after their end has arrived")
+		}
+	}
+}
