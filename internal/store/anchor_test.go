@@ -3,14 +3,17 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/trust"
@@ -135,6 +138,39 @@ func TestAVolumeThatHasStayedMountedNeedsOnlyOnePeer(t *testing.T) {
 			c.expect(0, objects)
 		})
 	}
+}
+
+// The first new container ends before it has caught up with the writes that were under way.
+func TestAVolumeStaysMountedThroughTwoContainers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.nodes[0].host.Mount = "first"
+	c.each(c.start)
+	c.waitReady()
+	c.shutDown(2)
+	objects, n := c.fill(0, "key", 6), c.nodes[0]
+	c.isolate(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	var puts sync.WaitGroup
+	for i := range 32 {
+		puts.Go(func() { _, _ = c.nodes[1].s3.Put(ctx, fmt.Sprint("unanswered", i), nil, blob.Condition{}) })
+	}
+	puts.Wait()
+	cutOff := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && path.Base(op.Path) == trust.MarkFile {
+			c.isolate(0)
+		}
+		return nil
+	})
+	for _, disk := range []vfs.FS{errorfs.Wrap(n.disk, cutOff), n.disk} {
+		c.shutDown(0)
+		c.reconnect(0)
+		n.env.fs, n.host.FS = disk, vfs.NewCrashableMem()
+		c.start(0)
+		c.waitJoined(0)
+	}
+	c.expect(0, objects)
 }
 
 // It runs alone: until they execute, its children hold the ports of nodes that other tests restart.

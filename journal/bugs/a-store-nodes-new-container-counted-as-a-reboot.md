@@ -12,6 +12,8 @@ The next run waits for no absent member if that number and the boot are the same
 | The disk's sequence number | A snapshot can be merged into the same device. |
 | The mounting alone | Two volumes that a recovery has written off would vouch for each other. |
 
+A model as tester found that a second restart, before the node had caught up, still waited. A doubt that the mounting has settled is no longer saved (`TestAVolumeStaysMountedThroughTwoContainers`).
+
 **Limits.** Other file systems, a volume that is mounted again, as for a new pod, and two containers that restart at once still need the lasting `/var/lib/stet-anchors`.
 A copy in place that skips equal files and sets no times, from a backup of the same run, is seen only by the peers.
 

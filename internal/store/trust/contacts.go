@@ -114,6 +114,9 @@ func (disk *Disk) Begin() error {
 		nodes = disk.contacts.saved.Nodes
 	}
 	c := contacts{Nodes: nodes, Anchored: disk.contacts.saved.Anchored, Doubt: *disk.doubt.Load()}
+	if disk.proven.Load() {
+		c.Doubt = Doubt{}
+	}
 	if err := disk.contacts.save(disk.local.DB, c); err != nil {
 		return err
 	}

@@ -50,8 +50,8 @@ type Disk struct {
 	// refuters has, by ID, each roster.Member that has seen this copy further on. Admitted says that the run no longer looks at them.
 	refuters sync.Map
 	admitted atomic.Bool
-	// vouched is set by [Disk.Vouch] and [Disk.vouchedByMount].
-	vouched atomic.Bool
+	// vouched is set by [Disk.Vouch], and proven once [Disk.vouchedByMount] has held.
+	vouched, proven atomic.Bool
 	// going is set by [Disk.AwaitTurn].
 	going atomic.Bool
 	// pruned is the last roster whose former members' anchors were removed. [Disk.KeepAnchor] owns it.

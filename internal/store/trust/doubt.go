@@ -132,10 +132,10 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		disk.claimSeats(c)
 	}
 	if disk.vouchedByMount(c) {
-		disk.vouched.Store(true)
+		disk.proven.Store(true)
 	}
 	for _, m := range disk.fellows(c) { // The answers may tell of further ones.
-		excused := disk.vouched.Load() || gone[m.ID] && (c[0].Copy || disk.admitted.Load() || !disk.needsWordOf(c, m.ID) || disk.gaveWay(m))
+		excused := disk.vouched.Load() || disk.proven.Load() || gone[m.ID] && (c[0].Copy || disk.admitted.Load() || !disk.needsWordOf(c, m.ID) || disk.gaveWay(m))
 		if !excused && !slices.ContainsFunc(c, func(a Account) bool { return a.Member.ID == m.ID }) {
 			absent = append(absent, m.Name)
 		}
