@@ -19,6 +19,7 @@ It is unknown whether they arrived between the cut and the death, so the code er
 `TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection` and `TestLostLastBytesFollowTheirActorAndNoFork` show it, and `TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut` is their control.
 
 **Attempt to break it,** by another model as tester. Only the worker's socket was counted, so an upload that fitted into the egress node's was still lost behind code 0. Until its end is confirmed, all that a closed connection has sent since the far end last spoke counts now. The test is `TestBytesThatAForwarderHasTakenAreOwedUntilTheyAreAnsweredOrFlushed`.
+It also killed the worker and the egress node together. I had excused a restored stream that the node did not know, as that may have ended well over two minutes before. It counts now: see the row "both die".
 
 **Cost.** Each pause reads `sockstat`. If that counts a socket which nobody holds, the pause also walks the host's TCP table, which took `ss` about 3 ms for each family.
 

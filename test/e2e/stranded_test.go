@@ -67,6 +67,13 @@ func TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection(t *test
 			c.Await("a", func(a localtest.Actor) bool { return a.Generation > before.Generation+1 })
 			c.Run("fault", "kill", before.Node)
 		}},
+		"both die": {false, 1, func(c *localtest.Cluster) {
+			c.Checkpoint("a")
+			own := c.Inspect("a").Node
+			c.Run("fault", "kill", own)
+			c.Run("fault", "restart", "egress-1")
+			awaitGone(c, own)
+		}},
 		"its egress node dies": {false, 1, func(c *localtest.Cluster) {
 			must(t, syscall.Kill(c.Node("egress-1").Pid, syscall.SIGKILL))
 			c.Await("a", func(localtest.Actor) bool { return strings.Contains(c.Run("events", "a"), "may not have reached") })

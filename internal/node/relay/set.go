@@ -239,8 +239,8 @@ func (s *Set) startLocked(c *conn, wait time.Duration) {
 	if c.Role == outbound {
 		dial = func(ctx context.Context, last error) (net.Conn, error) {
 			transport, err := s.callForwarder(ctx, c, last)
-			// A far end's own reset comes within a session. A restored stream may have been forgotten after a good end.
-			if s.ctx.Err() == nil && (errors.Is(err, errAbandoned) || errors.Is(err, tunnel.ErrReset) && last != nil) {
+			// A far end's own reset comes within a session.
+			if s.ctx.Err() == nil && (errors.Is(err, errAbandoned) || errors.Is(err, tunnel.ErrReset)) {
 				s.strand(c)
 			}
 			return transport, err
