@@ -20,7 +20,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/control/rescue"
@@ -67,18 +66,9 @@ It needs STET_DIR, and is safe to repeat.
 			}
 			defer admin.Close()
 			if vouch {
-				names, err := vouchForDisks(ctx, admin, s3.Endpoints)
-				if err != nil {
-					return err
-				}
-				return a.say(map[string][]string{"vouched": names}, "vouched for the disks of %s", printable(strings.Join(names, ", ")))
+				return a.vouchForDisks(ctx, admin, s3.Endpoints)
 			}
 			addr, damage, err := assess(ctx, admin, s3.Endpoints)
-			if err != nil && accept && a.endWaits(ctx, admin, s3.Endpoints) {
-				for end := time.Now().Add(joinTime); err != nil && time.Now().Before(end) && timers.Sleep(ctx, 200*time.Millisecond) == nil; {
-					addr, damage, err = assess(ctx, admin, s3.Endpoints)
-				}
-			}
 			if err != nil {
 				return err
 			}
@@ -130,21 +120,8 @@ func (a *app) askControllers(ctx context.Context, forTokens bool) (known map[str
 	return known, tokens
 }
 
-// joinTime is how long a node gets to join once it has been vouched for.
-const joinTime = 15 * time.Second
-
-// endWaits reports whether any rebooted node was waiting for an absent one. Who accepts a loss accepts the risk of vouching.
-func (a *app) endWaits(ctx context.Context, admin *store.Admin, endpoints []string) bool {
-	names, err := vouchForDisks(ctx, admin, endpoints)
-	if err != nil {
-		return false
-	}
-	a.Warn("vouched for the disks of %s: each group with a majority serves again, without what only absent disks may have", printable(strings.Join(names, ", ")))
-	return true
-}
-
-// vouchForDisks tells every node that answers, and names those that were in doubt. Those that do not answer are what the others wait for.
-func vouchForDisks(ctx context.Context, admin *store.Admin, endpoints []string) ([]string, error) {
+// vouchForDisks tells every node that answers. Those that do not are what the others wait for.
+func (a *app) vouchForDisks(ctx context.Context, admin *store.Admin, endpoints []string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	names, failures := make([]string, len(endpoints)), make([]error, len(endpoints))
@@ -154,9 +131,9 @@ func vouchForDisks(ctx context.Context, admin *store.Admin, endpoints []string) 
 	}
 	calls.Wait()
 	if names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) == 0 {
-		return nil, errors.Join(errors.New("no store node that answers waits for that: 'stet node ls' says what each needs"), errors.Join(failures...))
+		return errors.Join(errors.New("no store node that answers waits for that: 'stet node ls' says what each needs"), errors.Join(failures...))
 	}
-	return names, nil
+	return a.say(map[string][]string{"vouched": names}, "vouched for the disks of %s", printable(strings.Join(names, ", ")))
 }
 
 // A recovery is what was done to the store.

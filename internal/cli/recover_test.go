@@ -370,13 +370,6 @@ func putSnapshotsBack(t *testing.T, further, back, gone string) {
 
 func TestUpLeavesTheNodesRunningForAnOperatorToVouch(t *testing.T) {
 	t.Parallel()
-	for _, flag := range []string{"--vouch", "--accept-loss"} {
-		t.Run(flag, func(t *testing.T) { vouchAfterUp(t, flag) })
-	}
-}
-
-func vouchAfterUp(t *testing.T, flag string) {
-	t.Parallel()
 	c := localtest.Start(t, "--workers=1")
 	c.Run("down")
 	for _, lost := range []string{"store-3", "stet-anchors"} {
@@ -387,7 +380,7 @@ func vouchAfterUp(t *testing.T, flag string) {
 	if _, err := c.Try("up"); err == nil || !strings.Contains(err.Error(), "The nodes stay up") {
 		t.Fatalf("up gives %v", err)
 	}
-	c.Run("node", "recover", flag)
+	c.Run("node", "recover", "--vouch")
 	c.Up()
 }
 

@@ -29,4 +29,6 @@ A model as tester then found that a local `stet up` advised `--vouch` after two 
 
 **Tests.** `TestAStartWithoutAVolumeVouchesForNoDisk` and `TestAnOperatorVouchesForARebootedNodeBesideADeadOne`. `TestAWitnessThatIsLostIsNotWaitedFor` relied on that very start, and now vouches.
 
-`--accept-loss` refused while a node waited, though it consents to more than `--vouch` does. It now vouches first, and says so (`TestUpLeavesTheNodesRunningForAnOperatorToVouch`).
+**Tried, and undone: `--accept-loss` vouches too.** A tester's script expects that command to end a rebooted node's wait for a dead one, and it then passed.
+A model as tester ran it beside a snapshot and a member that was only slow. The command was refused, had vouched all the same, and the store had two histories once that member was back, twice of twice. Without it the store healed unaided.
+The nodes that answer cannot tell the two stories apart, and `--accept-loss` is the very command for after a snapshot. So only `--vouch` ends that wait.
