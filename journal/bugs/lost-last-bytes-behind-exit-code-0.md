@@ -25,6 +25,8 @@ It also killed the worker and the egress node together. I had excused a restored
 
 **Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of: `TestKnownLastBytesThatAMoveLeftBehindAreLostUnnoticed`. No fix was built. Naming it in the move's cut would fail jobs whose bytes all arrive, so the new worker would have to follow it at the old one.
 
+The tester also suspended a durable actor after a forced drain. That cut carries the connections, so it names none, and the resumption drops them: `TestKnownASuspensionAfterAForcedDrainLosesLastBytesUnnoticed`. No fix was built. A restore that drops a carried socket with bytes and no peer should name it.
+
 ## A restart in the second flush
 
 After 30 s without the store, durable bytes were sent only after the exit's commit, and a restart of the worker then reset them. The first flush now outlasts the outage. The second remains for an actor whose leftover processes cannot be saved.

@@ -16,3 +16,13 @@ func TestKnownLastBytesThatAMoveLeftBehindAreLostUnnoticed(t *testing.T) {
 	c.Run("fault", "kill", first)
 	expectExit(t, c, "a", 74)
 }
+
+func TestKnownASuspensionAfterAForcedDrainLosesLastBytesUnnoticed(t *testing.T) {
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	runCloser(t, c, 1, "--durable-connections")
+	c.Run("node", "drain", "worker-1", "--force", "--timeout=1s")
+	c.Run("suspend", "a")
+	c.Run("node", "uncordon", "worker-1")
+	c.Run("resume", "a")
+	expectExit(t, c, "a", 74)
+}

@@ -22,9 +22,9 @@ for s in all: s.close()
 print("closed")
 while not os.path.exists("go"): time.sleep(0.05)`
 
-func runCloser(t *testing.T, c *localtest.Cluster, count int) []net.Conn {
+func runCloser(t *testing.T, c *localtest.Cluster, count int, flags ...string) []net.Conn {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
-	c.Run("run", "--name=a", "--", "python3", "-uc", closer, fmt.Sprint(count))
+	c.Run(append(append([]string{"run", "--name=a"}, flags...), "--", "python3", "-uc", closer, fmt.Sprint(count))...)
 	all := acceptAll(t, l, count)
 	awaitOutput(c, "closed")
 	return all
