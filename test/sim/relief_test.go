@@ -111,3 +111,20 @@ func TestAWorkerIsEmptiedForAnActorThatHasOutgrownAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerThatCannotBeEmptiedIsPassedOver(t *testing.T) {
+	s := saved(1, 3, 1)
+	resize(s, map[string]int64{"a0": 2 * s.Workers[0].Memory, "on-w1": ActorMemory / 2})
+	s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") })
+	s.Run(time.Minute)
+	for _, w := range s.Workers {
+		w.Machine = 3 * w.Memory
+		s.Create("on-"+w.Name, w.Name)
+	}
+	s.Run(time.Minute)
+	s.Unsavable = func(id string) bool { return id == "on-w1" }
+	s.Do(func(sc *placement.Scheduler) { sc.Resume("a0") })
+	if s.Run(45 * time.Second); len(s.Running("a0")) != 1 || s.Failovers > 0 || len(s.Violations) > 0 {
+		t.Errorf("it runs on %v, after %d failovers and %v", s.Running("a0"), s.Failovers, s.Violations)
+	}
+}

@@ -10,14 +10,15 @@ import (
 const (
 	// clearingRest is for how long that goes on after the actor has last looked for a worker.
 	clearingRest = 15 * time.Second
-	// After clearingTurn another worker is tried, as some actor may be unable to leave. None is tried twice within clearingGap.
-	clearingTurn, clearingGap = 10 * time.Minute, time.Hour
+	// Another worker is tried after clearingTurn, or once an actor has failed clearingTries times to leave. None is tried again for clearingGap.
+	clearingTurn, clearingGap = 10 * time.Minute, 5 * time.Minute
+	clearingTries             = 3
 )
 
-// A clearing has the worker that is being emptied, if any, and when that ends.
+// A clearing has the worker that is being emptied, if any, and when that began and ends.
 type clearing struct {
-	node  *node
-	until time.Duration
+	node         *node
+	since, until time.Duration
 }
 
 // outgrown reports whether no live worker has the memory, even when it is empty.
@@ -47,7 +48,7 @@ func (s *Scheduler) clearFor(a *actor) {
 		}
 	}
 	if best != nil && spare-best.spare() >= best.memory && !s.Storm() {
-		s.clearing.node, best.cleared, best.clearableAt = best, true, s.now+clearingGap
+		s.clearing.node, s.clearing.since, best.cleared = best, s.now, true
 		s.touchNode(best)
 	}
 }
@@ -57,7 +58,12 @@ func (n *node) spare() int64 { return max(0, n.freeAfter(n.incomingMemory, ample
 
 // tendClearing follows a renewal.
 func (s *Scheduler) tendClearing(n *node) {
-	if n.cleared && (s.now >= s.clearing.until || s.now >= n.clearableAt-clearingGap+clearingTurn) {
+	if !n.cleared {
+		return
+	}
+	stuck := n.current != nil && slices.ContainsFunc(n.current.running.sorted(), func(a *actor) bool { return a.failures >= clearingTries })
+	if stuck || s.now >= min(s.clearing.until, s.clearing.since+clearingTurn) {
+		n.clearableAt = s.now + clearingGap
 		s.endClearing()
 	}
 }
@@ -65,7 +71,6 @@ func (s *Scheduler) tendClearing(n *node) {
 // claimCleared ends the clearing of a worker that is given such an actor.
 func (s *Scheduler) claimCleared(a *actor, n *node) {
 	if n.cleared && a.memory > n.capacity() {
-		n.clearableAt = 0
 		s.endClearing()
 	}
 }
