@@ -67,5 +67,6 @@ The same move then took 337 s on a local cluster, for 60 s of which the actor st
 
 In the first of those an actor ran on at the slow worker. Its logs were not kept. One second that brought 4 MiB began the count of slow seconds anew, and such loads do come in bursts.
 So the pace is now an average over 10 s, which `TestALoadThatComesInBurstsCrawlsToo` checks. It is not shown that this was the cause.
+A later build ran the case 14 times, with enough checkpoints that each actor counted as idle. All four always worked again within 20 s.
 
 In the second, [an eviction never ended](bugs/an-eviction-that-never-ended.md).

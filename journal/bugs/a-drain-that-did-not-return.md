@@ -25,3 +25,8 @@ The tests are `TestALargeDrainsHeadsAreReadSoonFromAnOverloadedStore`, `TestADra
 
 It held on a local cluster. In three drains, of 12, 4 and 6 actors, the leader was killed once the worker was listed as draining. Each call succeeded, every counter was exact, and each actor had one `drain` record in the feed.
 The checker is as strict as it was: it adds the last message's losses only to an error, so a drain that succeeds still excuses none.
+
+## A later search for another cause
+
+It found none. `TestADrainEndsAlthoughAZoneIsLost` kills or pauses a zone, with the leader, some drained workers and some targets, at a random moment of a drain. In 300 seeds every worker was empty within a minute.
+With real controllers and 60 emulated workers on one machine, the call returned after 7 and 8 s in the two runs that got that far. With 150, five shared cores could not keep the leases up to the fault.

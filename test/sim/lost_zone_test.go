@@ -325,3 +325,30 @@ func TestActorsThatCannotBeRestoredProlongNoStorm(t *testing.T) {
 		}
 	}
 }
+
+// Some of the drained workers are in that zone, and so are some targets of their moves. The leader goes with it.
+func TestADrainEndsAlthoughAZoneIsLost(t *testing.T) {
+	for seed := range *seeds / 15 {
+		s := zoned(seed, 30, 10)
+		drained := s.Workers[:6]
+		for _, w := range drained {
+			s.Cordon(w, true)
+		}
+		s.Run(time.Duration(s.rand.IntN(2000)) * time.Millisecond)
+		lost, _ := s.zone("z1")
+		for _, w := range lost {
+			if seed%2 == 0 {
+				w.Kill()
+			} else {
+				w.Pause(time.Hour)
+			}
+		}
+		changeLeader(s)
+		s.Run(time.Minute)
+		for _, w := range drained {
+			if v, _ := s.leader.sched.Node(s.now, w.Name); !v.Empty || len(s.Violations) > 0 {
+				t.Fatalf("seed %d: %s is %s with %d actors (%s), after %v", seed, w.Name, v.State, v.Remaining, v.Reason, s.Violations)
+			}
+		}
+	}
+}
