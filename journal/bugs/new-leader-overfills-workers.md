@@ -42,7 +42,7 @@ The release before did the same until the leader changed, when it forgot the siz
 Now an actor that is larger than every live worker goes to an empty one, and a worker's only actor is limited by the machine alone (`TestAnActorThatHasOutgrownEveryWorkerIsResumed`).
 To squeeze it in beside others would overfill them again. A model that read this pointed out that a busy fleet has no empty worker.
 So the least used one is now emptied by moves, if the others have room for its actors. That is one worker at a time, and another once an actor has failed three times to leave. At first that took ten minutes, as a tester showed with an actor that could not be saved (`TestAWorkerThatCannotBeEmptiedIsPassedOver`). It is not cordoned, only the last choice, so no failover waits for that.
-`TestAWorkerIsEmptiedForAnActorThatHasOutgrownAll` shows it in the simulator and on a local cluster. The cost is a move for each of those actors.
+`TestAWorkerIsEmptiedForAnActorThatHasOutgrownAll` shows it in the simulator and on a local cluster. The cost is a move for each of those actors. Where they cannot leave, as from the only worker, it still waits.
 
 **Held.** I expected 1,200 MiB under `MADV_FREE` to count in the footprint, but a cut drops them first, and 3 MiB were restored. A hot actor's use showed no twin at twelve looks, and the footprint is read after the twin has been drained.
 Nine idle actors of 103 MiB failed over to a worker of 1 GiB within 4 s, with no refusal.

@@ -7,3 +7,6 @@
 **Fix.** A record remembers the last epoch that has run, and only an instance's first gets a cause.
 
 **Test.** `TestOnlyAnInstancesFirstRecordHasACause`.
+
+**Left.** A second tester showed that a move which Stet chose is put down to a user whose own was refused shortly before. Nothing notes that a request is over, so it stands until the next state or record of use. No total is wrong.
+No fix was tried. The leader could say in each note of a state whether a request has led to it. `feed-blames-a-refused-move.sh` shows it.
