@@ -143,8 +143,9 @@ func TestCommandsReachAnActorWhoseMoveWaitsForTheStore(t *testing.T) {
 	source := c.nodes["w1"].host
 	source.stalledRounds.Store(true)
 	defer source.stalledRounds.Store(false)
-	source.storeless.Store(true)
 	go c.Move(c.ctx, "a", "w2") //nolint:errcheck // It outlasts the test.
+	c.eventually("the move has begun", func() bool { return c.inspect("a").State == "moving" })
+	source.storeless.Store(true)
 	c.eventually("the move waits", func() bool {
 		a := c.inspect("a")
 		return a.State == "moving" && strings.Contains(a.Reason, "cannot reach the store")
