@@ -96,3 +96,15 @@ The same benchmark ran again, alternately. The host withheld 31 s of processor t
 | Longest of all agents' last pauses (ms) | 13.8, 7.5, 8.0 | 9.8, 8.0, 6.4 |
 
 The median is higher in each pair, by 0.04 to 0.26 s. These agents make no sandbox, so none of their cuts was [tried](bugs/trial-restore.md), and a store of three nodes codes no packs.
+
+## Followers' cuts, full disks and connections' last bytes
+
+The same benchmark ran alternately twice more. The second pair is the build before these fixes and the one after.
+
+| Each run's | eef90c09 | ce71546b | b336d0d9 | 301076c5 |
+|---|---|---|---|---|
+| p99 of seconds lost | 3.55, 5.53, 5.63 | 7.71, 7.95, 3.71 | 6.00, 3.77, 3.25 | 4.52, 4.96, 5.58 |
+| The same, had it died at its oldest cut | 5.05, 7.01, 5.63 | 8.64, 7.95, 5.32 | 6.43, 5.98, 5.04 | 4.52, 4.96, 6.04 |
+| Median of seconds lost | 2.11, 2.04, 2.47 | 2.50, 2.91, 2.24 | 1.91, 2.09, 1.95 | 2.00, 2.30, 1.97 |
+
+The p99 is the one hot agent's single death, which varies by 4 s within a build. Two of the six runs with these fixes are worse than any without, on an undisturbed machine. So a cost for hot actors is not ruled out, and its cause was not sought. The median is higher in five pairs of six.

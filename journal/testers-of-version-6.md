@@ -71,3 +71,50 @@ Leads:
 - An actor without durable connections lost 3 of 144 closed uploads, perhaps beyond the 16 MiB that a cut keeps.
 - A backup that is copied over a store's directories restores nothing, and the manual does not say to empty them.
 - A use in a sandbox's last second resumes it, which could undo a `pause` at that instant.
+
+## The third set of testers
+
+The tables and leads above are as they stood before.
+
+| Part | Finds | Of those, caused by a fix | Still open |
+|---|---|---|---|
+| A record of 313 faults and 62,988 requests in 32 minutes, with directed attempts | 5 | 0 | |
+| Each of the operator's procedures, with a slip | 7 | 4 | |
+| Clients, E2B and ordinary programs | 6 | 4 | |
+| The fixes to shares, `/opt`, exports and the feed | 3 | 3 | |
+| Followers and full disks | 4 | 1 | A restart on a full disk, after a command |
+| Processes | 4 | 2 | A stopped process that gdb has continued |
+| The store and the controllers | 4 | 1 | A new leader that hears no store node for a minute ends the way back |
+| Connections | 4 | 0, and one was widened | A suspension after a forced drain |
+| Calls and placement | 4 | 2 | A move that the feed misattributes; 7 s of a delayed write |
+| Repairs to recovery, and upgrades | 2 | 2 | |
+| The last repairs | 1 | 0 | [Bytes in an egress node](bugs/a-move-forgets-bytes-in-the-egress-node.md) |
+
+Two fixes were undone for what testers found: that of `RLIMIT_CPU`, and `--accept-loss` as a way to vouch.
+
+The record lost no acknowledged write. It repeated 51 of 888 outbound effects, each beside the death of an anchor, a `down` or a suspension, which its checker excuses. It gave no verdict on 134 promises, the pause among them.
+Rolling upgrades from both earlier releases, with faults of the controllers, failed none of 2,153 calls and lost none of 421 confirmed writes.
+
+| On the build from before most of these fixes, at loads of 100 to 240 | Result |
+|---|---|
+| CRIU's suite | 290 of 293 pass, and none is wrong |
+| Codex, sandbox-runtime and Chromium, through 20 moves and deaths | All went on. **The test failed:** one of 863 checkpoints did, as Chromium's new inotify watches took too long to find, and the bound is one in a thousand |
+| The testers' 367 scripts from earlier releases | 358 pass and 7 fail. Two cannot run: one needs AMX, and `fsck-stops-at-damage` misses its set-up |
+
+| Weaker test, by a second reader | How |
+|---|---|
+| `TestTheControllersOutliveTheDisksOfMostByThemselves` | It hung once, and now waits until all share one log. That hides a fault: for some seconds a controller with a rival log is listed as `ready`. |
+| `TestTwoControllersFromBackupsCostNoActorAnything` | It has its order back, but allows any number of restarts. |
+| `TestAnExitBehindAStuckCheckpointIsRolledBack` | As above. On a real cluster the plain rollback gave no answer in 60 s. |
+
+`TestCommandsReachAnActorWhoseMoveWaitsForTheStore` failed once in about 30 runs. It now begins its move before the store is cut off, and passed 60. The cause is inferred.
+
+**No tester has tried** a worker's clock through a restart, lost objects of the feed, raised settings of a host, stopped helpers, a store node that metadata has filled, or a power cut of a worker's disk.
+
+Leads:
+
+- An instance that outlives a forced stop may pass its later cuts untried, as `Instance.Hurry` is never taken back.
+- A sandbox of 1,200 processes had no checkpoint after 60 s on a loaded machine. It took 32 s while an untried cut could pass.
+- The workers' proof of the store's past is lost if a leader dies between its first pulse and its next write to the index.
+- A traced thread can run on if a sibling begins a job's stop during a pause.
+- A dead zone's groups moved after 12.5 minutes, where the manual says 10.
