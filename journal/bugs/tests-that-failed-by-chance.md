@@ -166,3 +166,9 @@ One cause was the local cluster's own: a role was started at most once a second,
 
 `TestAnExitBehindAStuckCheckpointIsRolledBack` gave up in 2 of 18 runs, waiting for a checkpoint that is stuck on the store. Its first cut had found no `sleep` running, so each later one failed earlier, at storing that executable.
 A `sleep` now runs before the first cut. The assertions are the same; no second reader has seen the change.
+
+## A mapping that one cut had not tracked
+
+`TestOneMremapOverTwoMappingsFailsAndLosesNothing` failed once under load, because its `mremap` succeeded, as it would outside Stet. It did not repeat in 60 runs.
+The test took one cut for the start of tracking. By reading, a cut may miss a new mapping, and then counts all of it as written. Which step missed it was not traced: the limit of 2 s on the look was a wrong guess, as the test took 1.6 s.
+The programs now cut until `smaps` shows the mapping as tracked. The assertions are the same; no second reader has seen the change.

@@ -4,7 +4,7 @@ int main(int argc, char **argv) {
 	char *p = (char *)0x200000000000;
 	CHECK(mmap(p, SIZE, RW, ANON, -1, 0) == p);
 	memset(p, 1, SIZE);
-	cut();
+	cut_until_tracked(p);
 	CHECK(mmap(p + SIZE, SIZE, RW, ANON, -1, 0) == p + SIZE);
 	if (argc > 1) {
 		CHECK(mremap(p, 2 * SIZE, 3 * SIZE, MREMAP_MAYMOVE) != MAP_FAILED);

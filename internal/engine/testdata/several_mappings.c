@@ -4,7 +4,7 @@ int main(void) {
 	char *p = mmap(0, 4 * SIZE, PROT_READ | PROT_WRITE, ANON, -1, 0), *to = p + 2 * SIZE;
 	memset(p, 1, 2 * SIZE);
 	CHECK(mprotect(p, SIZE, PROT_READ) == 0);
-	cut();
+	cut_until_tracked(p);
 	CHECK(mremap(p, 2 * SIZE, 2 * SIZE, MOVE, to) == MAP_FAILED && errno == EFAULT);
 	CHECK(mremap(p, SIZE, SIZE, MOVE, to) == to && mremap(p + SIZE, SIZE, SIZE, MOVE, to + SIZE) == to + SIZE);
 	checkpoint();

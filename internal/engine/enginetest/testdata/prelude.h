@@ -45,5 +45,20 @@ static inline void checkpoint(void) { ask("checkpoint"); }
 // cut returns after a cut, in the same sandbox.
 static inline void cut(void) { ask("cut"); }
 
+// cut_until_tracked cuts until the writes to the mapping that holds p are tracked. A cut need not begin that for a new one.
+static inline void cut_until_tracked(void *p) {
+	for (int tracked = 0; !tracked;) {
+		cut();
+		FILE *maps = fopen("/proc/self/smaps", "r");
+		char line[512];
+		unsigned long from, to;
+		for (int inside = 0; fgets(line, sizeof line, maps);) {
+			if (sscanf(line, "%lx-%lx", &from, &to) == 2) inside = from <= (unsigned long)p && (unsigned long)p < to;
+			if (inside && !strncmp(line, "VmFlags:", 8)) tracked = !!strstr(line, " uw");
+		}
+		fclose(maps);
+	}
+}
+
 // refused returns after a cut has failed with an error that holds the given words.
 #define refused(words) ask("refused " words)
