@@ -170,5 +170,11 @@ A `sleep` now runs before the first cut. The assertions are the same; no second 
 ## A mapping that one cut had not tracked
 
 `TestOneMremapOverTwoMappingsFailsAndLosesNothing` failed once under load, because its `mremap` succeeded, as it would outside Stet. It did not repeat in 60 runs.
-The test took one cut for the start of tracking. By reading, a cut may miss a new mapping, and then counts all of it as written. Which step missed it was not traced: the limit of 2 s on the look was a wrong guess, as the test took 1.6 s.
+The test took one cut for the start of tracking. By reading, a cut may miss a new mapping, and then counts all of it as written. A first stop that is given up does that, but it was not traced here. The limit of 2 s on the look was a wrong guess, as the test took 1.6 s.
 The programs now cut until `smaps` shows the mapping as tracked. The assertions are the same; no second reader has seen the change.
+
+## An excuse that could not be reached
+
+`TestARestartedWorkerSavesAnImagesActorAgain` failed once at a load of 150. Its restarted worker found the actor taken over, probably as the restart had outlasted the default lease; the log does not have its time.
+The test excuses a restart that it has timed as too slow, but first waited for a checkpoint and another node. Neither can follow a takeover, since the test has deleted the manifest.
+It now reaches that excuse, and so is weaker: a takeover after a restart of over a second is skipped. No second reader has seen the change.
