@@ -178,3 +178,8 @@ The programs now cut until `smaps` shows the mapping as tracked. The assertions 
 `TestARestartedWorkerSavesAnImagesActorAgain` failed once at a load of 150. Its restarted worker found the actor taken over, probably as the restart had outlasted the default lease; the log does not have its time.
 The test excuses a restart that it has timed as too slow, but first waited for a checkpoint and another node. Neither can follow a takeover, since the test has deleted the manifest.
 It now reaches that excuse, and so is weaker: a takeover after a restart of over a second is skipped. No second reader has seen the change.
+
+## A loss that a new leader did not tell of
+
+`TestANewLeaderDatesTheLossOfASuspendedActor` once got a success in place of `aborted`. Rollbacks are dated by the agreed time, which all clusters in that process share and a parallel test puts a day back.
+The tests of that file now run alone, with the same assertions. The cause is inferred, so a fault of the product is not ruled out. No second reader has seen the change.

@@ -21,7 +21,7 @@ import (
 
 // The follower's connection to the leader is older than the loss.
 func TestACallThroughAFollowerIsNotToldOfAnEarlierLoss(t *testing.T) {
-	t.Parallel()
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	c := newCluster(t, 3, 1)
 	c.run("a", "")
 	saved := must(c.Checkpoint(c.ctx, "a", "first"))(t)
@@ -50,7 +50,7 @@ func (c *cluster) awaitUptime(name string) {
 }
 
 func TestARepeatedExportDoesNotReachANamesake(t *testing.T) {
-	t.Parallel()
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	c := newCluster(t, 1, 1)
 	c.run("a", "")
 	req := connect.NewRequest(&v1.ExportRequest{Name: "a"})
@@ -63,7 +63,7 @@ func TestARepeatedExportDoesNotReachANamesake(t *testing.T) {
 
 // The call begins under one leader and reaches the next, which may be a new process of the same controller. Its actor has hardly run since the loss, so its head cannot date that.
 func TestANewLeaderDatesTheLossOfASuspendedActor(t *testing.T) {
-	t.Parallel()
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	for _, controllers := range []int{1, 3} {
 		t.Run(fmt.Sprint(controllers), func(t *testing.T) { testDatingOfALoss(t, newCluster(t, controllers, 1)) })
 	}
@@ -83,7 +83,7 @@ func testDatingOfALoss(t *testing.T, c *cluster) {
 
 // The worker that could tell how long ago the rollback was has died during the call.
 func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
-	t.Parallel()
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	c := newCluster(t, 3, 2)
 	c.run("a", "")
 	worker := must(c.Rollback(c.ctx, "a", must(c.Checkpoint(c.ctx, "a", ""))(t)))(t).Node
@@ -152,7 +152,7 @@ func (c *cluster) repeatFork(controller, name string, began time.Time, loss stri
 	}
 }
 
-// It runs alone, as all clusters in this process share one agreed time, which another test puts a day back.
+// The tests of this file run alone, as all clusters in this process share one agreed time, which another test puts a day back.
 func TestALeaderWithoutAnIndexDatesARestart(t *testing.T) {
 	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	c := newCluster(t, 1, 1)
