@@ -647,4 +647,4 @@ func (s *fakeSession) ReadAllOutput(ctx context.Context, p []byte, deliver func(
 	return s.ReadOutput(ctx, p, deliver)
 }
 
-func (in *fakeInstance) Hurry() {}
+func (in *fakeInstance) Hurry(bool) {}

@@ -90,7 +90,7 @@ func (in *hollow) Now() actor.Moment { return 0 }
 
 func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
 
-func (in *hollow) Hurry() {}
+func (in *hollow) Hurry(bool) {}
 
 func (in *hollow) Settle(context.Context) {}
 

@@ -10,7 +10,7 @@ import (
 
 func TestKnownACutOfAHostThatIsLeavingPassesUntried(t *testing.T) {
 	in := (&Host{}).newInstance(record{})
-	in.Hurry()
+	in.Hurry(true)
 	err := in.trials.judge(t.Context(), shape.Shape{1: 1}, request{}, func() error { return errHurried })
 	if in.mayPassUntried(err, false) {
 		t.Errorf("it passes, although %v", err)

@@ -33,9 +33,8 @@ type saver struct {
 	mayPromote chan struct{}
 	lead       lead
 	trials     trials
-	// hurried ends at [Instance.Hurry].
-	hurried context.Context
-	hurry   func()
+	// hurried is what [Instance.Hurry] has last been told.
+	hurried atomic.Bool
 	// charged is the memory, page cache included, that the actor had before its last granted cut.
 	charged atomic.Int64
 	// mayLoad is closed when it is the volume's turn to load.
@@ -59,7 +58,6 @@ type saver struct {
 func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
 	in.lead.crowded, in.lead.deserted, in.lead.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	in.hurried, in.hurry = context.WithCancel(context.Background())
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved(), Ahead: in.lead.inherited.Load() && in.mayRunAhead()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)

@@ -72,7 +72,7 @@ func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req 
 
 // mayPassUntried reports whether a cut goes on although vetCut has returned err. It does if the work in it could otherwise be lost with the host.
 func (in *saver) mayPassUntried(err error, onlyForFollower bool) bool {
-	return errors.Is(err, errMistrial) && (onlyForFollower || in.hurried.Err() != nil)
+	return errors.Is(err, errMistrial) && (onlyForFollower || in.hurried.Load())
 }
 
 // judge calls try as often as it takes to decide about a cut of that shape.

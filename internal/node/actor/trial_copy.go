@@ -41,18 +41,22 @@ const (
 	storePatience = 3 * time.Second
 )
 
-// Hurry says that the instance is about to lose its host. From now on it is better saved untried than late.
-func (in *Instance) Hurry() { in.hurry() }
+// Hurry says whether the instance is about to lose its host. While it is, it is better saved untried than late.
+func (in *Instance) Hurry(on bool) { in.hurried.Store(on) }
 
-// limitTrial returns a context that ends with a [errMistrial] soon after a Hurry.
+// limitTrial returns a context that ends with a [errMistrial] once the instance has been hurried for hastyPatience.
 func (in *saver) limitTrial(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(in.hurried, func() {
-		if timers.Sleep(ctx, hastyPatience) == nil {
-			cancel(errHurried)
+	go func() {
+		for calmAt := time.Now(); timers.Sleep(ctx, hastyPatience/20) == nil; {
+			if !in.hurried.Load() {
+				calmAt = time.Now()
+			} else if time.Since(calmAt) >= hastyPatience {
+				cancel(errHurried)
+			}
 		}
-	})
-	return ctx, func() { stop(); cancel(nil) }
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // tryRestore returns why c cannot be restored, or an [errMistrial]. The copy is taken apart in the background, and reads no more of c by then.

@@ -130,6 +130,13 @@ func (n *Node) Withdraw(o *Order) {
 	}
 }
 
+// IsForced reports whether a ForceStop of an actor's instance is under way, or waits for its turn.
+func (n *Node) IsForced(id string) bool {
+	l := n.actors[id]
+	forces := func(o *Order) bool { return o != nil && o.Kind == ForceStop && o.Epoch == l.plan.Epoch }
+	return l != nil && (forces(l.order) || slices.ContainsFunc(l.queue, forces))
+}
+
 func (n *Node) reply(r Reply) {
 	if _, exited := errors.AsType[*ExitError](r.Err); exited || errors.Is(r.Err, heads.ErrFenced) || errors.Is(r.Err, ErrUnused) {
 		r.Err = ErrStale

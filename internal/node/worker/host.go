@@ -59,7 +59,8 @@ type Instance interface {
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
 	Settle(ctx context.Context)
-	Hurry()
+	// Hurry does not block.
+	Hurry(on bool)
 	Activity() (actor.Activity, error)
 	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)

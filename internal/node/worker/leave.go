@@ -98,7 +98,8 @@ func (w *worker) putAway(ctx context.Context, r *running) {
 func (w *worker) leave(within time.Duration) {
 	began := time.Now()
 	slog.Info("the host is going away: draining", "actors", len(w.all()), "within", within)
-	w.forAll(func(r *running) { r.Hurry() })
+	w.lives.tell(func(time.Duration) { w.lives.hurried = true })
+	defer w.lives.tell(func(time.Duration) { w.lives.hurried = false }) // An instance that is left has outlived the deadline.
 	w.saveAll(min(within/6, firstSave))
 	w.leaving.Store(true)
 	w.hurry()

@@ -33,6 +33,8 @@ type lives struct {
 	built map[string]*running
 	// closed is set once the worker is about to stop, and takes on no further actor.
 	closed bool
+	// hurried is set while the worker expects its host to go away.
+	hurried bool
 }
 
 func newLives(w *worker) *lives {
@@ -56,6 +58,9 @@ func (l *lives) tell(events func(now time.Duration)) {
 	now := fence.Now()
 	events(now)
 	ready := l.node.Ready(now)
+	for id, r := range l.built {
+		r.Hurry(l.hurried || l.node.IsForced(id))
+	}
 	for _, p := range ready.Reprieves {
 		w.reprieve(l.built[p.ID], p)
 	}

@@ -51,9 +51,6 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	if bad := s.tryProgram(ctx, m); bad != nil {
 		return connect.NewResponse(&v1.Outcome{Result: v1.Outcome_RESULT_BAD_COMMAND, Error: text(bad.Error())}), nil
 	}
-	if r := s.worker.find(m.Id); r != nil && r.epoch == m.Epoch && kind == life.ForceStop {
-		r.Hurry()
-	}
 	ifUnrun := m.Lags && !s.worker.crawls(m.Id)
 	if kind == life.Evict && m.Committed {
 		if r := s.worker.find(m.Id); r != nil && r.epoch == m.Epoch {
