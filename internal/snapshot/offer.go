@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,19 @@ func (s *Cache) Provisional() heads.Provisional {
 		return heads.Provisional{}
 	}
 	return s.offer.Provisional
+}
+
+// HostFiles returns the [Offer.HostFiles] of p, or for the zero value those of all the cache's cuts. Any goroutine may call it.
+func (s *Cache) HostFiles(p heads.Provisional) map[string]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files := map[string]int64{}
+	for _, o := range []*Offer{s.offer, s.early} {
+		if o != nil && (p.Generation == 0 || o.Manifest == p.Manifest) {
+			maps.Copy(files, o.HostFiles)
+		}
+	}
+	return files
 }
 
 // Receiving reports whether the cache has packs that the store may lack. Any goroutine may call it.

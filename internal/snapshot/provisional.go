@@ -48,6 +48,8 @@ type Offer struct {
 	Packs []format.Ref `json:"packs"`
 	// Replaced is how many of their bytes do not make the actor larger: they are dead, or take the place of stored ones.
 	Replaced int64 `json:"replaced,omitempty"`
+	// HostFiles has, by hash, the size of each host file that it needs and the store may lack. Those are stored before its adoption.
+	HostFiles map[string]int64 `json:"host_files,omitempty"`
 	// Early says that its base is about to be committed. Until then the follower's cut before stands.
 	Early bool `json:"early,omitempty"`
 }

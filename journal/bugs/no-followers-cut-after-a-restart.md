@@ -28,4 +28,4 @@ A second writer only for the outage was weighed. Its handing over would have had
 
 With the store hung and a lease of 5 s, `inspect` showed the first cut 14 s after each of three restarts. The new worker first waits for the inherited lease, and then to be told of the follower.
 
-A cut that maps a host file which the instance has not yet found in the store waits for that, also if it is for the follower: `TestKnownANewHostFileKeepsCutsFromTheFollowerInAnOutage`. It showed on a full store. To send the cut anyway would have a follower with another system commit what nobody can restore. Sending it the file too was not built.
+[A new host file](a-new-host-file-kept-cuts-from-the-follower.md) also kept cuts from the follower.

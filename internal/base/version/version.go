@@ -35,6 +35,9 @@ const Provisional Version = 5
 // EarlyOffers is the first version in which a follower keeps a provisional cut for both sides of a commit.
 const EarlyOffers Version = 6
 
+// OfferedHostFiles is the first version in which a follower keeps and stores the host files of a provisional cut.
+const OfferedHostFiles Version = 6
+
 // Encrypted is the first version in which an actor may have keys.
 const Encrypted Version = 5
 

@@ -125,17 +125,43 @@ func (c *Cache) carried(st *unix.Stat_t, link string) (HostFile, bool) {
 	return HostFile{Path: link, Hash: b.hash, Size: st.Size}, true
 }
 
+// Take keeps the build h, which it reads from r and verifies.
+func (c *Cache) Take(h HostFile, r io.Reader) error {
+	if !isHash(h.Hash) {
+		return errors.New("malformed name")
+	}
+	return c.keep(h, func(w io.Writer) error {
+		_, err := io.CopyN(w, r, h.Size)
+		return err
+	})
+}
+
+// Renew reports whether the cache has the build with that hash, which then stays for ten more minutes.
+func (c *Cache) Renew(hash string) bool {
+	if !c.touch(hash) {
+		return false
+	}
+	_, err := os.Stat(c.pathOf(hash))
+	return err == nil
+}
+
+func (c *Cache) touch(hash string) (known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := c.builds[hash]
+	if b != nil {
+		b.used = time.Now()
+	}
+	return b != nil
+}
+
 // keep stores the build h, which write supplies, unless it is there already.
 func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
 	return c.keepAs(h, buildName, plainLook, write)
 }
 
 func (c *Cache) keepAs(h HostFile, name string, look Look, write func(io.Writer) error) error {
-	c.mu.Lock()
-	if b := c.builds[h.Hash]; b != nil {
-		b.used = time.Now()
-	}
-	c.mu.Unlock()
+	c.touch(h.Hash)
 	path := filepath.Join(c.dir, h.Hash, name)
 	_, err, _ := c.flight.Do(path, func() (any, error) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

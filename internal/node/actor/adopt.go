@@ -3,9 +3,16 @@ package actor
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -48,11 +55,38 @@ func (h *Host) TakePack(id, key string, pack []byte) error {
 	return w.cache.Add(key, pack)
 }
 
-// TakeOffer is [snapshot.Cache.Take] for a followed actor.
+// TakeHostFile keeps a host file that the owner of a followed actor has sent.
+func (h *Host) TakeHostFile(hash string, content io.Reader, size int64) error {
+	return h.hostFiles.Take(fileref.HostFile{Hash: hash, Size: size}, content)
+}
+
+// renewHostFiles keeps those of provisional cuts for as long as the cuts, whose owners may be dead. It returns when the host is closed.
+func (h *Host) renewHostFiles() {
+	for timers.Sleep(h.ctx, time.Minute) == nil {
+		h.mu.Lock()
+		copies := slices.Collect(maps.Values(h.warm))
+		h.mu.Unlock()
+		for _, w := range copies {
+			for hash := range w.cache.HostFiles(heads.Provisional{}) {
+				h.hostFiles.Renew(hash)
+			}
+		}
+	}
+}
+
+// TakeOffer is [snapshot.Cache.Take] for a followed actor. While it lacks host files of the cut, it returns their hashes instead.
 func (h *Host) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error) {
 	w, err := h.openCopy(id)
 	if err != nil {
 		return nil, err
+	}
+	for hash := range o.HostFiles {
+		if !h.hostFiles.Renew(hash) {
+			missing = append(missing, hash)
+		}
+	}
+	if len(missing) > 0 {
+		return missing, nil
 	}
 	if missing, err = w.cache.Take(o); err == nil && len(missing) == 0 {
 		h.noteFetched(w, mirrorLag)
@@ -74,11 +108,22 @@ func (h *Host) Provisional(head heads.Head) heads.Provisional {
 	return heads.Provisional{}
 }
 
-// UploadProvisional is [snapshot.Cache.Upload].
+// UploadProvisional is [snapshot.Cache.Upload], and also stores the cut's host files.
 func (h *Host) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) error {
 	defer h.scheduler.Restoring()()
-	began := time.Now()
-	stored, err := h.warmCopyOf(id).cache.Upload(ctx, cut)
+	began, cache := time.Now(), h.warmCopyOf(id).cache
+	hostFiles := cache.HostFiles(cut) // If that cut is gone, its upload fails.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + hostFileUploads)
+	var stored uint64
+	group.Go(func() (err error) {
+		stored, err = cache.Upload(ctx, cut)
+		return err
+	})
+	for hash, size := range hostFiles {
+		group.Go(func() error { return h.putHostFile(ctx, fileref.HostFile{Hash: hash, Size: size}) })
+	}
+	err := group.Wait()
 	if err == nil {
 		slog.Info("uploaded a provisional cut", "id", id, "generation", cut.Generation, "bytes", stored, "took", round(time.Since(began)))
 	}

@@ -6,18 +6,22 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 const (
 	// A follower is sent deliveryWidth packs at once, and has followerPatience to answer each call.
 	deliveryWidth, followerPatience = 8, 10 * time.Second
+	// A host file has that time once more for each patienceBytes.
+	patienceBytes = 16 << 20
 	// It has only copyPatience for a pack that is on its way to the store, which waits for that.
 	copyPatience = time.Second
 	// A commit waits earlyPatience for it to take an early offer.
@@ -30,6 +34,8 @@ type Follower interface {
 	Address() string
 	// Put gives it a pack.
 	Put(ctx context.Context, key string, pack io.Reader, size int64) error
+	// PutHostFile is its [Host.TakeHostFile].
+	PutHostFile(ctx context.Context, hash string, content io.Reader, size int64) error
 	// Offer is its [Host.TakeOffer].
 	Offer(ctx context.Context, o *snapshot.Offer) (missing []string, _ error)
 }
@@ -42,17 +48,19 @@ type delivery struct {
 	cancel context.CancelCauseFunc
 	turns  *semaphore.Weighted
 	packs  sync.WaitGroup
+	// hostFiles are those of its cut.
+	hostFiles []fileref.HostFile
 }
 
 // newDelivery returns one that takes the place of the last.
-func (in *saver) newDelivery() *delivery {
-	d := in.beginDelivery(in.ctx)
+func (in *saver) newDelivery(hostFiles []fileref.HostFile) *delivery {
+	d := in.beginDelivery(in.ctx, hostFiles)
 	in.lead.delivery.Swap(d).stop()
 	return d
 }
 
-func (in *saver) beginDelivery(ctx context.Context) *delivery {
-	d := &delivery{in: in, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
+func (in *saver) beginDelivery(ctx context.Context, hostFiles []fileref.HostFile) *delivery {
+	d := &delivery{in: in, hostFiles: hostFiles, to: in.lead.follower.Load(), turns: semaphore.NewWeighted(deliveryWidth)}
 	if d.ctx, d.cancel = context.WithCancelCause(ctx); d.to == nil {
 		d.stop()
 	}
@@ -63,7 +71,7 @@ func (in *saver) beginDelivery(ctx context.Context) *delivery {
 func (in *saver) offerEarly(u *snapshot.Upload) {
 	ctx, cancel := context.WithTimeout(in.ctx, earlyPatience)
 	defer cancel()
-	d := in.beginDelivery(ctx)
+	d := in.beginDelivery(ctx, in.lead.newest.hostFiles)
 	offer, err := in.writer.Load().OfferEarly(d.ctx, u, d.add)
 	if offer != nil {
 		err = d.complete(offer)
@@ -94,7 +102,7 @@ func (d *delivery) stop() {
 	}
 }
 
-// add sends a pack of the spool. It does not wait.
+// add sends a pack of the spool, or the host file with that hash. It does not wait.
 func (d *delivery) add(key string) {
 	d.packs.Go(func() {
 		if d.turns.Acquire(d.ctx, 1) != nil {
@@ -107,7 +115,21 @@ func (d *delivery) add(key string) {
 	})
 }
 
+func (d *delivery) sendHostFile(f fileref.HostFile) error {
+	content, err := d.in.host.hostFiles.Open(f)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	ctx, cancel := context.WithTimeout(d.ctx, followerPatience*time.Duration(1+f.Size/patienceBytes))
+	defer cancel()
+	return (*d.to).PutHostFile(ctx, f.Hash, content, f.Size)
+}
+
 func (d *delivery) send(key string) error {
+	if i := slices.IndexFunc(d.hostFiles, func(f fileref.HostFile) bool { return f.Hash == key }); i >= 0 {
+		return d.sendHostFile(d.hostFiles[i])
+	}
 	pack, size, err := d.in.writer.Load().OpenSpooled(key)
 	if err != nil {
 		return err
@@ -153,7 +175,8 @@ func (d *delivery) offer(at time.Time, offers ...*snapshot.Offer) {
 
 // complete also sends what the follower lacks of earlier cuts, as one that is new does.
 func (d *delivery) complete(o *snapshot.Offer) error {
-	for range 3 {
+	o.HostFiles = d.in.unsavedHostFiles(d.hostFiles)
+	for range 4 {
 		if d.packs.Wait(); d.ctx.Err() != nil {
 			return context.Cause(d.ctx)
 		}

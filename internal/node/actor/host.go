@@ -175,6 +175,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.usedPaths = make(chan string, 64)
 	go h.learnHostFiles()
+	go h.renewHostFiles()
 	go func() { _, _ = h.openFileProgram() }() // The first file call tries again.
 	go h.watchRecoveries()
 	return h, nil

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -20,12 +22,44 @@ type savedFile struct {
 	noted bool // guarded by turn
 }
 
+// hostFileUploads is how many host files of one cut are stored at once.
+const hostFileUploads = 8
+
+func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile) error {
+	return h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
+}
+
+// saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store. The files that it leaves
+// unsaved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
+func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostFile) error {
+	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.OfferedHostFiles {
+		return in.saveHostFiles(ctx, files)
+	}
+	brief, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	if time.Since(in.lead.storeFailed) > followersRest && in.saveHostFiles(brief, files) != nil {
+		in.lead.storeFailed = time.Now()
+	}
+	return nil
+}
+
+// unsavedHostFiles returns, by hash, the sizes of those files that the store is not known to hold.
+func (in *saver) unsavedHostFiles(files []fileref.HostFile) map[string]int64 {
+	unsaved := map[string]int64{}
+	for _, f := range files {
+		if _, saved := in.savedFiles.Load(f.Hash); !saved {
+			unsaved[f.Hash] = f.Size
+		}
+	}
+	return unsaved
+}
+
 // saveHostFiles returns once the store holds the content of each file. Each instance asks the store for itself:
 // only its own head tells it of a recovery, which may have lost what the worker had stored.
 func (in *saver) saveHostFiles(ctx context.Context, files []fileref.HostFile) error {
 	h := in.host
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
+	group.SetLimit(hostFileUploads)
 	for _, f := range files {
 		if _, saved := in.savedFiles.Load(f.Hash); saved {
 			continue
@@ -44,7 +78,7 @@ func (in *saver) saveHostFiles(ctx context.Context, files []fileref.HostFile) er
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
-			if err := h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) }); err != nil {
+			if err := h.putHostFile(ctx, f); err != nil {
 				return fmt.Errorf("save host file %s: %w", f.Path, err)
 			}
 			if in.savedFiles.Store(f.Hash, true); !entry.noted {

@@ -52,6 +52,8 @@ type lead struct {
 	inherited atomic.Bool
 	// storedFiles is what storedFilesFile has.
 	storedFiles []string
+	// storeFailed is when the store last did not take a provisional cut's host files in time.
+	storeFailed time.Time
 	// emptied is when it last tried to give that room back.
 	emptied time.Time
 
@@ -146,10 +148,10 @@ func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
 // spoolCut makes c the newest provisional cut, and begins to send it to the follower.
 func (in *saver) spoolCut(ctx context.Context, c *cut, changes []page.Change, promoted bool) saved {
 	in.client().Captured(ctx, sizeOf(changes))
-	d := in.newDelivery()
+	d := in.newDelivery(c.HostFiles)
 	var offer *snapshot.Offer
 	var stats snapshot.Stats
-	err := in.saveHostFiles(ctx, c.HostFiles)
+	err := in.saveHostFilesIfQuick(ctx, c.HostFiles)
 	if err == nil {
 		in.noteStoredFiles()
 		offer, stats, err = in.writer.Load().Spool(ctx, in.content(c, changes, request{}), d.add)

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -53,7 +54,14 @@ func (in *saver) beginPromotion(how snapshot.Promotion, then ...func(saved)) {
 	in.lead.promotion = p
 	in.running.Go(func() {
 		defer close(p.done)
-		p.upload, p.err = upload(in.ctx)
+		ctx, cancel := context.WithCancel(in.ctx)
+		defer cancel()
+		unsaved := in.saveHostFiles(ctx, p.hostFiles)
+		if unsaved != nil {
+			cancel() // The upload then only lets go of its cut.
+		}
+		p.upload, p.err = upload(ctx)
+		p.err = cmp.Or(unsaved, p.err)
 	})
 }
 
@@ -226,7 +234,7 @@ func (in *saver) commitPromotion() {
 	if _, ahead := writer.Backlog(); !ahead {
 		return
 	}
-	d := in.newDelivery()
+	d := in.newDelivery(in.lead.newest.hostFiles)
 	if offer, err := writer.Respool(in.ctx, d.add); err == nil {
 		d.offer(in.lead.newest.at, offer)
 	} else { // The next cut meets the same, and reports it.

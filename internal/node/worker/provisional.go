@@ -17,12 +17,13 @@ import (
 
 // This file carries provisional cuts from an actor's owner to its follower.
 
-const provisionalPath = "/provisional/"
+const provisionalPath, hostFilePath = "/provisional/", "/host-files/"
 
 // A provisionalHost is what a worker needs of [actor.Host] for that.
 type provisionalHost interface {
 	SetFollowers(followers map[string]actor.Follower)
 	TakePack(id, key string, pack []byte) error
+	TakeHostFile(hash string, content io.Reader, size int64) error
 	TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error)
 	Provisional(head heads.Head) heads.Provisional
 	UploadProvisional(ctx context.Context, id string, cut heads.Provisional) error
@@ -60,6 +61,11 @@ func (f follower) Put(ctx context.Context, key string, pack io.Reader, size int6
 	return err
 }
 
+func (f follower) PutHostFile(ctx context.Context, hash string, content io.Reader, size int64) error {
+	_, err := put(ctx, f.peers.bulk, "https://"+f.address+hostFilePath+hash, content, size)
+	return err
+}
+
 func (f follower) Offer(ctx context.Context, o *snapshot.Offer) (missing []string, _ error) {
 	body, err := json.Marshal(o)
 	if err == nil {
@@ -76,6 +82,14 @@ func (w *worker) serveProvisional(mux *http.ServeMux) {
 	if host := w.provisional(); host != nil {
 		mux.Handle("PUT "+provisionalPath+"{id}/{key}", rpc.Only(w.packHandler(host.TakePack), pki.Worker))
 		mux.Handle("PUT "+provisionalPath+"{id}", rpc.Only(http.HandlerFunc(w.serveOffer), pki.Worker))
+		mux.Handle("PUT "+hostFilePath+"{hash}", rpc.Only(http.HandlerFunc(w.serveHostFile), pki.Worker))
+	}
+}
+
+func (w *worker) serveHostFile(rw http.ResponseWriter, req *http.Request) {
+	hash, size := req.PathValue("hash"), max(req.ContentLength, 0) // An empty body is sent without a length.
+	if err := w.whileHealthy(func() error { return w.provisional().TakeHostFile(hash, req.Body, size) }); err != nil {
+		http.Error(rw, err.Error(), http.StatusInternalServerError)
 	}
 }
 
