@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -18,15 +17,13 @@ func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
 	c.Run("fault", "isolate", "worker-1", "--from", "store,worker") // It would otherwise reach the store through worker-2.
 	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "store") })
 	c.Run("exec", "a", "--", "touch", "stop")
-	patient := c.Command(t.Context(), "rollback", "a", "start")
-	must(t, patient.Start())
-	c.Eventually(func() error {
-		if !strings.Contains(c.Run("feed"), "rollback") {
-			return errors.New("the first rollback has not begun")
-		}
-		return nil
-	})
+	_, err := c.Try("rollback", "a", "start")
+	if err == nil || !strings.Contains(err.Error(), "worker-1 cannot reach the store") || !strings.Contains(err.Error(), "if you force the rollback") {
+		t.Fatalf("a rollback that cannot keep the present state gives %v", err)
+	}
+	if a := c.Inspect("a"); a.Node != "worker-1" || a.Epoch != 1 {
+		t.Fatalf("it has given up the present state: %+v", a)
+	}
 	c.Run("rollback", "--force", "a", "start")
-	_ = patient.Wait() // It was refused, or forced along.
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
 }

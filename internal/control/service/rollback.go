@@ -29,9 +29,17 @@ func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v
 		a, err := svc.rollback(ctx, try, req.Msg)
 		if err == nil && req.Msg.Force {
 			svc.releaseIfOverQuota(ctx, a.Id, spec.Tenant(req.Msg.Name))
+		} else if connect.CodeOf(err) == connect.CodeDeadlineExceeded && svc.awaitsSave(ctx, req.Msg.Name) {
+			err = rpc.Errorf(connect.CodeDeadlineExceeded, "%s; it is rolled back once its present state is saved, or at once if you force the rollback", rpc.Message(err))
 		}
 		return &v1.RollbackResponse{Actor: a}, err
 	})
+}
+
+// awaitsSave reports whether an actor has a rollback that waits for its instance to be saved.
+func (svc lifecycleService) awaitsSave(ctx context.Context, name string) bool {
+	v, err := svc.term.Lookup(ctx, name)
+	return err == nil && v.Rollback != 0 && v.Restart == nil && v.IfSaved && v.State == placement.StateRunning
 }
 
 func (svc lifecycleService) rollback(ctx context.Context, try *request.Attempt, req *v1.RollbackRequest) (*v1.Actor, error) {
