@@ -18,7 +18,7 @@ To leave output in its pipe was weighed. An exit would have had to wait for it, 
 **Cost.** On such a disk each actor can take 128 MiB and the size of its logs of the host's memory, beyond its limit. A worker of an earlier release that takes over a volume with such blocks fails it.
 
 **Left open.** A volume that needs more still fails after 20 s: `TestKnownAVolumeFailsOnceItsOverflowIsFull`. Memory is finite, and a wait without end would leave the worker's own flush unkillable, and with it the lease of every actor there.
-A log in memory does not outlive its worker, so a restart on such a disk restores the actor.
+A log in memory did not outlive its worker, so [a restart on such a disk restored the actor](a-restart-on-a-full-disk-rolled-actors-back.md).
 
 **What the fix broke,** as another model found. Each commit's event moved the events' log to memory too, so a restart rolled back even silent actors. And a log waited for the disk's floor before it came back.
 An event that finds no room is dropped again, and a log returns as soon as it fits. `TestALogIsOffItsDiskOnlyForOutputAndOnlyWhileThatHasNoRoom` fails without either.

@@ -64,3 +64,44 @@ func TestAnActorWorksAndIsSavedOnADiskThatAStrangerKeepsFull(t *testing.T) {
 		t.Errorf("it has printed %d lines, and is now %+v", lines, a)
 	}
 }
+
+func TestAnActorAndItsCommandsOutliveRestartsOfAWorkerWhoseDiskIsFull(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	c.Up("--workers=1", "--lease=5s")
+	const laps = `for lap in 1 2 3; do read _ <$0$lap; seq -f "$lap: %g" 5000; done`
+	c.Run("run", "--name=a", "--", "sh", "-c", "mkfifo main1 main2 main3 side1 side2 side3; "+laps+"; sleep 1d", "main")
+	c.Run("exec", "a", "--", "sh", "-c", "until [ -e side3 ]; do sleep 0.1; done")
+	c.Checkpoint("a")
+	other, err := os.Create(filepath.Join(c.Dir, "nodes", "worker-1", "other"))
+	must(t, err)
+	defer other.Close()
+	fill := func() {
+		if _, err := other.Write(make([]byte, 256<<20)); !errors.Is(err, unix.ENOSPC) {
+			t.Fatalf("filling the disk gives %v", err)
+		}
+	}
+
+	fill()
+	c.Run("exec", "--detach", "--session=side", "a", "--", "sh", "-c", laps, "side")
+	var want strings.Builder
+	for lap := 1; lap <= 3; lap++ {
+		fill()
+		want.WriteString(c.Run("exec", "a", "--", "sh", "-c", `echo >main$0; echo >side$0; seq -f "$0: %g" 5000`, fmt.Sprint(lap)))
+		c.Eventually(func() error {
+			if got := c.Run("logs", "a"); got != want.String() {
+				return fmt.Errorf("it has printed %d bytes of %d", len(got), want.Len())
+			}
+			return nil
+		})
+		c.Run("fault", "restart", "worker-1")
+		c.Run("exec", "a", "--", "true")
+		if a := c.Inspect("a"); a.Epoch != 1 {
+			t.Fatalf("after lap %d it is %+v", lap, a)
+		}
+	}
+	if got := c.Run("command", "logs", "a", "side"); got != want.String() {
+		t.Errorf("its command has printed %d bytes of %d", len(got), want.Len())
+	}
+}

@@ -239,7 +239,7 @@ func (in *parts) destroy() error {
 	if err != nil {
 		return err // Removing a directory that still holds a mount would write to the volume.
 	}
-	return os.RemoveAll(in.dir)
+	return errors.Join(outlog.RemoveRefuges(in.dir), outlog.RemoveRefuges(in.path(commandsDir)), os.RemoveAll(in.dir))
 }
 
 // bound returns a context that also ends with the instance.

@@ -33,20 +33,33 @@ type Log struct {
 	removed    bool
 	readers    int
 	grown      chan struct{} // closed and replaced at each change
-	// inMemory says that the window is, for want of room. Unspooled says that output may have been taken since, and not appended.
-	inMemory, unspooled bool
+	place      place
+	// unspooled says that output may have been taken since the log has left its disk, and not appended.
+	unspooled bool
 }
 
 // Open opens or creates the log at path, which keeps about limit bytes.
 func Open(path string, limit int64) (*Log, error) {
-	file, end, err := openWindow(path)
+	t, offDisk := &Log{path: path, limit: limit, grown: make(chan struct{})}, isOutdated(path)
+	var err error
+	if offDisk {
+		t.place = inRefuge
+		if t.window, t.end, err = openWindow(refugeOf(path), 0); errors.Is(err, os.ErrNotExist) {
+			err = &os.PathError{Op: "open", Path: path, Err: errOutdated}
+		}
+	} else {
+		t.window, t.end, err = openWindow(path, os.O_CREATE)
+	}
 	if err != nil {
 		return nil, err
 	}
-	t := &Log{path: path, window: file, limit: limit, end: end, grown: make(chan struct{})}
 	t.start = t.oldestKept()
-	if err := t.unspool(); err != nil {
-		t.window.file.Close()
+	if err = t.unspool(path + SpoolSuffix); err == nil && offDisk { // The log may have moved between a take and its append.
+		err = t.unspool(refugeOf(path) + SpoolSuffix)
+		time.AfterFunc(returnEvery, t.returnToDisk)
+	}
+	if err != nil {
+		t.Close()
 		return nil, err
 	}
 	return t, nil
@@ -135,7 +148,7 @@ func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
 	}
 	_, err := t.window.WriteAt(p, t.end)
-	if mayOverflow && t.overflowLocked(err) {
+	for mayOverflow && t.overflowLocked(err) {
 		_, err = t.window.WriteAt(p, t.end)
 	}
 	if err != nil {

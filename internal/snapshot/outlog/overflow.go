@@ -17,7 +17,23 @@ import (
 // No usual chmod of a directory tree sets it.
 const outdated = os.ModeSticky
 
-var errOutdated = errors.New("its newest output was only in memory, as the disk was full")
+var errOutdated = errors.New("its newest output was only in the last worker's memory, as the disk and /run were full")
+
+// A place is where a log's window is.
+type place int
+
+const (
+	onDisk place = iota
+	inRefuge
+	// inProcess is the last resort, which no other process can open.
+	inProcess
+)
+
+// isOutdated reports whether the log at path has left its disk.
+func isOutdated(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode()&(outdated|os.ModeSymlink) != 0
+}
 
 func memoryFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate("log", unix.MFD_CLOEXEC)
@@ -36,30 +52,50 @@ func (t *Log) copyToLocked(file *os.File) (window, error) {
 	return next, errors.Join(next.fill(t.window, t.keptLocked()), next.truncate(t.end))
 }
 
-// overflowLocked moves the log to memory if err says that the disk is full, and reports whether it is there.
+// overflowLocked moves the log to its next place if err says that this one is full, and reports whether it has.
 func (t *Log) overflowLocked(err error) bool {
-	if !errors.Is(err, unix.ENOSPC) || t.closed {
+	if !errors.Is(err, unix.ENOSPC) || t.closed || t.place == inProcess {
 		return false
-	} else if t.inMemory {
-		return true
 	}
-	file, err := memoryFile()
+	return t.place == onDisk && !t.removed && t.moveLocked(inRefuge) == nil || t.moveLocked(inProcess) == nil
+}
+
+func (t *Log) moveLocked(to place) error {
+	// The file of a log that is leaving its refuge stays open, whatever fails here.
+	if err := removeRefuge(t.path); err != nil {
+		return err
+	}
+	create := memoryFile
+	if to == inRefuge {
+		create = func() (*os.File, error) { return createRefuge(t.path, int64(t.keptLocked().Len())) }
+	}
+	file, err := create()
 	if err != nil {
-		return false
+		return err
 	}
 	next, err := t.copyToLocked(file)
-	if err != nil || t.window.file.Chmod(0o600|outdated) != nil {
+	if err == nil && t.place == onDisk {
+		err = t.leaveDiskLocked()
+	}
+	if err != nil {
 		file.Close()
-		return false
+		return err
+	}
+	t.window.file.Close()
+	t.window, t.place = next, to
+	return nil
+}
+
+func (t *Log) leaveDiskLocked() error {
+	if err := t.window.file.Chmod(0o600 | outdated); err != nil {
+		return err
 	}
 	// Version 5 does not know that mode, but cannot open a link to itself. A full XFS makes none.
 	if link := t.path + slidingSuffix; !t.removed && os.Symlink(filepath.Base(t.path), link) == nil && os.Rename(link, t.path) != nil {
 		_ = os.Remove(link) // Otherwise the log stays in memory.
 	}
-	t.window.file.Close()
-	t.window, t.inMemory = next, true
 	time.AfterFunc(returnEvery, t.returnToDisk)
-	return true
+	return nil
 }
 
 const returnEvery = 250 * time.Millisecond
@@ -67,9 +103,13 @@ const returnEvery = 250 * time.Millisecond
 func (t *Log) returnToDisk() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.closed && !t.removed && (t.unspooled || t.returnLocked() != nil) {
-		time.AfterFunc(returnEvery, t.returnToDisk)
+	if t.closed || t.removed || !t.unspooled && t.returnLocked() == nil {
+		return
 	}
+	if t.place == inRefuge {
+		t.overflowLocked(checkRefuges(0))
+	}
+	time.AfterFunc(returnEvery, t.returnToDisk)
 }
 
 func (t *Log) returnLocked() error {
@@ -82,24 +122,25 @@ func (t *Log) returnLocked() error {
 	}
 	next, err := t.copyToLocked(file)
 	if err = t.window.replace(t.path, next, err); err == nil {
-		t.inMemory = false
+		t.place = onDisk
+		_ = removeRefuge(t.path) // It no longer counts, and otherwise goes with the instance.
 	}
 	return err
 }
 
 // takeAnyway repeats a take that the disk has had no room for, and that has therefore read nothing, with the log in memory.
 func (t *Log) takeAnyway(take func() (int, error)) (int, error) {
-	n, err := take()
 	t.mu.Lock()
-	again := n == 0 && t.overflowLocked(err)
-	t.mu.Unlock()
-	if again {
-		n, err = take()
+	defer t.mu.Unlock()
+	for {
+		tried := t.place
+		t.mu.Unlock()
+		n, err := take()
+		if t.mu.Lock(); n > 0 {
+			return n, err
+		}
+		if t.unspooled = false; !errors.Is(err, unix.ENOSPC) || t.place == tried && !t.overflowLocked(err) {
+			return n, err
+		}
 	}
-	if n == 0 {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.unspooled = false
-	}
-	return n, err
 }

@@ -33,14 +33,17 @@ func overflowOn(t *testing.T, options string) {
 		if err := os.WriteFile(dir+"/empty", nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		expectNextWorker := func(when string, opens bool, want string) {
+		expectNextWorker := func(when string, onDisk bool, want string) {
+			if own, err := os.Lstat(dir + "/log"); err != nil || (own.Mode()&^os.ModePerm == 0) != onDisk {
+				t.Errorf("%s, its file is %v: %v", when, own, err)
+			}
 			var got []byte
 			next, err := outlog.Open(dir+"/log", limit)
 			if err == nil {
 				defer next.Close()
 				err = next.Follow(t.Context(), 0, false, collect(&got))
 			}
-			if (err == nil) != opens || string(got) != want {
+			if err != nil || string(got) != want {
 				t.Errorf("%s, the next worker reads %q: %v", when, got, err)
 			}
 		}
@@ -49,7 +52,7 @@ func overflowOn(t *testing.T, options string) {
 		if err := log.Append(outlog.Stdout, []byte("output")); err != nil {
 			t.Fatal(err)
 		}
-		expectNextWorker("after output", false, "")
+		expectNextWorker("after output", false, "output")
 		if err := errors.Join(os.Remove(dir+"/empty"), os.Truncate(dir+"/other", 8<<20-64<<10)); err != nil {
 			t.Fatal(err)
 		}

@@ -27,13 +27,15 @@ const padded, unread = 0x80, "\xff"
 // openSpool outwaits a lack of descriptors, as during the restore of an actor that has very many: a failure would end this one.
 func (t *Log) openSpool() (spool *os.File, err error) {
 	t.mu.Lock()
-	inMemory := t.inMemory
-	t.unspooled = inMemory
-	if t.mu.Unlock(); inMemory {
+	place, path := t.place, t.path
+	t.unspooled = place != onDisk
+	if t.mu.Unlock(); place == inProcess {
 		return memoryFile()
+	} else if place == inRefuge {
+		path = refugeOf(path)
 	}
 	open := func() error {
-		if spool, err = os.OpenFile(t.path+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
+		if spool, err = os.OpenFile(path+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
 			return err
 		}
 		return nil
@@ -160,15 +162,15 @@ func parseSpool(spool []byte, info fs.FileInfo) (end int64, stream Stream, data 
 	return end, stream &^ padded, data
 }
 
-// unspool appends what an earlier process had taken and not appended.
-func (t *Log) unspool() error {
-	data, err := os.ReadFile(t.path + SpoolSuffix)
+// unspool appends what an earlier process had taken to the spool at path, and not appended.
+func (t *Log) unspool(path string) error {
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) <= spoolHeader {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	info, err := os.Stat(t.path + SpoolSuffix)
+	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
@@ -198,5 +200,5 @@ func (t *Log) Remove() error {
 	t.mu.Lock()
 	t.removed = true
 	t.mu.Unlock()
-	return errors.Join(os.Remove(t.path), os.RemoveAll(t.path+SpoolSuffix), os.RemoveAll(t.path+slidingSuffix))
+	return errors.Join(os.Remove(t.path), os.RemoveAll(t.path+SpoolSuffix), os.RemoveAll(t.path+slidingSuffix), removeRefuge(t.path))
 }

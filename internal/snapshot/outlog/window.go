@@ -25,16 +25,13 @@ type window struct {
 }
 
 // openWindow also returns where the log ends.
-func openWindow(path string) (w window, end int64, err error) {
-	if w.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+func openWindow(path string, flag int) (w window, end int64, err error) {
+	if w.file, err = os.OpenFile(path, os.O_RDWR|flag, 0o600); err != nil {
 		return w, 0, err
 	}
 	header := make([]byte, len(baseMagic)+8)
 	if _, err = w.file.ReadAt(header, 0); err == nil || errors.Is(err, io.EOF) {
 		end, err = w.file.Seek(0, io.SeekEnd)
-	}
-	if info, statErr := w.file.Stat(); statErr == nil && info.Mode()&outdated != 0 {
-		err = &os.PathError{Op: "open", Path: path, Err: errOutdated}
 	}
 	if err != nil {
 		w.file.Close()
