@@ -3,6 +3,7 @@ package clustertest
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/base/wallclock"
 )
@@ -128,7 +130,8 @@ func (c *cluster) forkUnderNextLeader() func(name string, began time.Time, loss 
 	}
 }
 
-// repeatFork makes each attempt on a new connection, so the call can seem older only by the time that the attempt takes.
+// repeatFork makes each attempt on a new connection, and like Stet's clients reads its clock only once that is ready.
+// So the call never seems younger than it is, and older only by the time that the attempt takes.
 // It repeats one that has been blamed for another loss only if that time was beyond the leader's slack.
 func (c *cluster) repeatFork(controller, name string, began time.Time, loss string) {
 	var err error
@@ -136,12 +139,16 @@ func (c *cluster) repeatFork(controller, name string, began time.Time, loss stri
 	attempts := 0
 	c.eventually("it is answered", func() bool {
 		attempts++
-		web := c.as(pki.Admin, "admin", pki.Controller)
-		defer web.CloseIdleConnections()
+		dialer := rpc.NewTransport(c.issue(pki.Admin, "admin"), pki.Controller)
 		req, sent := connect.NewRequest(&v1.ForkRequest{Name: "a", NewName: fmt.Sprint(name, "-", attempts)}), time.Now()
+		conn, dialErr := dialer.NewClientConn(c.ctx, "https", controller)
+		if dialErr != nil {
+			return false
+		}
+		defer conn.Close()
 		req.Header().Set("Stet-Attempt", "2")
-		req.Header().Set("Stet-Waited", fmt.Sprint(sent.Sub(began).Milliseconds()))
-		_, err = stetv1connect.NewStetServiceClient(web, "https://"+controller).Fork(c.ctx, req)
+		req.Header().Set("Stet-Waited", fmt.Sprint(time.Since(began).Milliseconds()))
+		_, err = stetv1connect.NewStetServiceClient(&http.Client{Transport: conn}, "https://"+controller).Fork(c.ctx, req)
 		blamed := connect.CodeOf(err) == connect.CodeAborted && (loss == "" || !strings.Contains(err.Error(), loss))
 		return connect.CodeOf(err) != connect.CodeUnavailable && (!blamed || time.Since(sent) < slack)
 	})
@@ -167,4 +174,21 @@ func TestALeaderWithoutAnIndexDatesARestart(t *testing.T) {
 	c.awaitReady()
 	c.repeatFork(c.controllers[0], "b", after, "")
 	c.repeatFork(c.controllers[0], "c", before, "rolled back")
+}
+
+func TestAStepOfTheWallClockHidesNoRollback(t *testing.T) {
+	defer func() { wallclock.Agree(time.Now().UnixMilli(), time.Now()) }()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	saved, before := must(c.Checkpoint(c.ctx, "a", "first"))(t), time.Now()
+	c.awaitUptime("a")
+	must(c.Rollback(c.ctx, "a", saved))(t)
+	must(c.Suspend(c.ctx, "a"))(t)
+	fork := c.forkUnderNextLeader()
+	for _, name := range []string{"c8", "c9"} { // All nodes here share one clock, so two further ones outvote it.
+		leader := stetv1connect.NewControlServiceClient(c.as(pki.Controller, name, pki.Controller), "https://"+c.controllers[0])
+		must(leader.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Address: c.address(9, 7100), ClockMs: time.Now().Add(time.Minute).UnixMilli()})))(t)
+	}
+	c.eventually("the agreed time has stepped", func() bool { return wallclock.Lag(time.Now()) > 0 })
+	fork("b", before, "rolled back")
 }

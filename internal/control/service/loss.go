@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
@@ -93,9 +92,9 @@ func (svc lossFinder) firstLoss(ctx context.Context, h heads.Head, counts func(h
 		early, late = s.EpochAt(h.ID, began.Earliest.Add(slack)), s.EpochAt(h.ID, began.Latest.Add(slack))
 		wishesPrecede = len(h.Wishes) > 0 && s.GrantedBy(h.ID, h.Wishes[len(h.Wishes)-1].ID, began.Earliest)
 	})
-	if n := len(h.Wishes); n > 0 && !wishesPrecede && began.Earliest.Before(svc.term.WatchedFrom()) { // Only wall clocks can tell. No failover is judged by them.
-		at := h.Wishes[n-1].At
-		wishesPrecede = !at.IsZero() && wallclock.Now().Sub(at) > time.Since(began.Earliest) && h.Wishes[n-1].Epoch >= lastRequested(h)
+	if n := len(h.Wishes); n > 0 && !wishesPrecede && began.Earliest.Before(svc.term.WatchedFrom()) {
+		age, sameBoot := h.Wishes[n-1].Granted.Age() // Another boot may be another machine's, and then tells nothing.
+		wishesPrecede = sameBoot && age > time.Since(began.Earliest) && h.Wishes[n-1].Epoch >= lastRequested(h)
 	}
 	var doubtful *heads.Loss
 	for i, l := range h.Losses {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/bootclock"
 	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
@@ -16,8 +17,8 @@ type Wish struct {
 	// ID is its RollbackID, and Epoch the last before it.
 	ID    uint64 `json:"id,string"`
 	Epoch uint64 `json:"epoch"`
-	// At is when it was granted, by most clocks.
-	At time.Time `json:"at,omitzero"`
+	// Granted is when the leader did that. A wall clock that is wrong would hide it from a call that it has overtaken.
+	Granted bootclock.Stamp `json:"granted,omitzero"`
 	// Undone marks a restart whose program has never started.
 	Undone bool `json:"undone,omitempty"`
 }
@@ -101,7 +102,7 @@ func (t *Table) grant(ctx context.Context, seen Head, choose func(*Head) (Kept, 
 		}
 		h.RollbackID, h.Trial, pushed = id, trial, h.Latest()
 		if id != 0 {
-			h.Wishes = append(slices.Clone(h.Wishes[max(0, len(h.Wishes)+1-maxWishes):]), Wish{ID: id, Epoch: h.Epoch, At: wallclock.Now()})
+			h.Wishes = append(slices.Clone(h.Wishes[max(0, len(h.Wishes)+1-maxWishes):]), Wish{ID: id, Epoch: h.Epoch, Granted: bootclock.Now()})
 		}
 		return nil
 	})
