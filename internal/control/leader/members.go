@@ -25,9 +25,8 @@ type Members struct {
 	known map[string]*presence
 	// lastGateway is from the store, and stands in while no gateway is a member.
 	lastGateway index.Member
-	// lowestInStore is the version of the store's oldest node. StoreHeard says that one has told it in this term.
+	// lowestInStore is the version of the store's oldest node.
 	lowestInStore version.Version
-	storeHeard    bool
 }
 
 type presence struct {

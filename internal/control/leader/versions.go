@@ -12,20 +12,12 @@ import (
 
 // This file lets any one old node keep the way back open for all. The cluster's version waits for the store's nodes, and the store's for the cluster's.
 
-// storePatience is how long a term holds the version for store nodes of which none answers. Their addresses may be stale.
-const storePatience = time.Minute
-
 // awaitStoreNodes keeps the lowest version among the store's nodes up to date, until the cluster's is this build's.
 func (ms *Members) awaitStoreNodes() {
 	for t := ms.t; t.config.LowestInStore != nil && t.clusterVersion() < version.Current; {
-		lowest, known := t.config.LowestInStore(t.ctx)
-		t.look(func(now time.Duration) {
-			if known {
-				ms.lowestInStore, ms.storeHeard = lowest, true
-			} else if !ms.storeHeard && now > storePatience {
-				ms.lowestInStore = version.Current
-			}
-		})
+		if lowest, known := t.config.LowestInStore(t.ctx); known {
+			t.look(func(time.Duration) { ms.lowestInStore = lowest })
+		}
 		if timers.Sleep(t.ctx, 500*time.Millisecond) != nil {
 			return
 		}
