@@ -205,3 +205,30 @@ func TestARunThatIsRepeatedUnderANewLeaderIsOneCreate(t *testing.T) {
 	}
 	equal(t, creates, 1)
 }
+
+func TestTheFeedBlamesNoMoveOnARequestThatIsOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	refused(t, errOf(c.Move(c.ctx, "a", "w9")), connect.CodeFailedPrecondition, "w9")
+	c.nodes["w1"].shuttingDown.Store(true)
+	c.kill("w1")
+	c.addWorker(3)
+	c.eventually("it has moved", func() bool {
+		states, _ := c.states()
+		a := c.inspect("a")
+		return a.State == "running" && a.Node == "w2" && states["w3"] == "ready"
+	})
+	must(c.Move(c.ctx, "a", "w3"))(t)
+	want := []string{"create", "", "move"}
+	for r, err := range c.Feed(c.ctx, "", 0, true) {
+		if check(t, err); r.Kind != "running" || r.Epoch != uint64(4-len(want)) {
+			continue
+		}
+		equal(t, r.Cause, want[0])
+		equal(t, r.By == feed.Itself, want[0] == "")
+		if want = want[1:]; len(want) == 0 {
+			return
+		}
+	}
+}

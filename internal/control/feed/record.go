@@ -89,6 +89,8 @@ type Note struct {
 	Call string `json:"call,omitempty"`
 	// Found says that the leader has found the actor in this state, which an earlier one may have recorded.
 	Found bool `json:"found,omitempty"`
+	// Lapsed says that Stet has chosen to move the actor since its last note. So no earlier request has an outcome to come.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// ExitCode is that of an exit which the leader has read. The head may lose it before the record is made.
 	ExitCode *int `json:"exit_code,omitempty"`
 	// Meter is the last reading of an instance that is about to be killed.
@@ -134,6 +136,9 @@ func (r Record) isDue(now time.Time, period time.Duration) bool {
 // follow returns the record that a note makes after last, which is zero for an actor that has none or has been removed.
 // It returns false if the note tells nothing new.
 func follow(last Record, n Note) (Record, bool) {
+	if n.Lapsed {
+		last.Asked, last.Asker = "", ""
+	}
 	r := last
 	r.Event, r.State, r.ExitCode = n.Event, cmp.Or(last.State, Pending), n.ExitCode
 	if r.By = cmp.Or(r.By, Itself); n.Kind == Usage {

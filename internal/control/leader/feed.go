@@ -43,6 +43,8 @@ type noter struct {
 	// The term's lock guards the rest.
 	count uint64
 	seen  map[string]notedState
+	// lapsed has the actors whose next note is Lapsed.
+	lapsed map[string]bool
 	// fed has the tenants whose feeds have begun.
 	fed map[string]bool
 	// bundles has, by their keys, where the index holds the notes that are not released.
@@ -69,7 +71,7 @@ type notedState struct {
 func newNoter(t *Term, x *index.Contents) *noter {
 	n := &noter{t: t, suffix: format.NewID()[:12], seen: make(map[string]notedState, len(x.Actors))}
 	n.bundles, n.found = map[string]*bundle{}, map[string]*feed.Note{}
-	n.era, n.fed = x.Era, map[string]bool{}
+	n.era, n.fed, n.lapsed = x.Era, map[string]bool{}, map[string]bool{}
 	maps.Copy(n.fed, x.Fed)
 	n.keeper = feed.NewKeeper(t.ctx, t.config.Store, n)
 	left := n.recall(x)
@@ -109,7 +111,8 @@ func (n *noter) keepLocked(note feed.Note) {
 		delete(n.found, note.Actor)
 		n.indexLocked(*found)
 	}
-	note.Key = n.keyLocked()
+	note.Key, note.Lapsed = n.keyLocked(), n.lapsed[note.Actor]
+	delete(n.lapsed, note.Actor)
 	n.indexLocked(note)
 	n.keeper.Add(note)
 }

@@ -254,9 +254,15 @@ func (t *Term) do(f func(now time.Duration)) {
 		} else {
 			delete(t.epochs, id)
 			delete(t.notes.seen, id)
+			delete(t.notes.lapsed, id)
 			t.Heads.wrapped.Delete(id)
 		}
 		t.notifyLocked(id)
+	}
+	for _, c := range ready.Commands { // After the changes, which may be the outcome of a request.
+		if c.Chosen {
+			t.notes.lapsed[c.ID] = true
+		}
 	}
 	if v := t.sched.Version(); v > t.indexVersion && v >= version.SealedIndex && v <= version.Current {
 		t.indexVersion = v

@@ -80,6 +80,8 @@ type Command struct {
 	OrExit bool
 	// Unasked says that the actor is to run again as soon as a worker takes it.
 	Unasked bool
+	// Chosen says that a Stop is for a move which no request and no drain has asked for.
+	Chosen bool
 	// Rest is the reason that a Suspend stores.
 	Rest spec.Rest
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.

@@ -187,7 +187,7 @@ func (s *Scheduler) rescue(a *actor) {
 func (s *Scheduler) handOver(a *actor, to *node) {
 	s.claimCleared(a, to)
 	s.leave(a, a.at.node)
-	s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: a.at, target: to.current})
+	s.send(a, Command{Kind: Stop, Epoch: a.epoch, Chosen: !a.request.is(move) && !a.at.node.Cordoned, worker: a.at, target: to.current})
 }
 
 // follow acts on the head of an actor that no worker reports.
