@@ -19,6 +19,25 @@ func inDir(t *testing.T, c *localtest.Cluster, script string, args ...string) {
 	}
 }
 
+func awaitLeader(t *testing.T, c *localtest.Cluster) (leader string) {
+	api := c.Client()
+	c.Eventually(func() error {
+		nodes, err := api.Nodes(t.Context())
+		for _, n := range nodes {
+			if n.Detail == "leader" {
+				leader = n.Name
+				return nil
+			}
+		}
+		return fmt.Errorf("no leader: %w", err)
+	})
+	return leader
+}
+
+func controllersBut(one string) []string {
+	return slices.DeleteFunc([]string{"controller-1", "controller-2", "controller-3"}, func(name string) bool { return name == one })
+}
+
 func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]struct{ backups, apart bool }{
@@ -28,21 +47,9 @@ func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 		"empty ones found their own": {apart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			c := localtest.Start(t, "--workers=1", "--lease=5s")
-			api := c.Client()
-			var leader string
-			c.Eventually(func() error {
-				nodes, err := api.Nodes(t.Context())
-				for _, n := range nodes {
-					if n.Detail == "leader" {
-						leader = n.Name
-						return nil
-					}
-				}
-				return fmt.Errorf("no leader: %w", err)
-			})
-			most := slices.DeleteFunc([]string{"controller-1", "controller-2", "controller-3"}, func(name string) bool { return name == leader })
+			leader := awaitLeader(t, c)
+			most := controllersBut(leader)
 			both := func(fault string) {
 				for _, name := range most {
 					c.Run("fault", fault, name)
@@ -79,13 +86,6 @@ func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 				c.Run("fault", "resume", leader)
 			}
 
-			// For some seconds one that is about to give up its log can still call the leader, and is listed as ready.
-			round := 0
-			c.Eventually(func() error {
-				round++
-				update(fmt.Sprint("everywhere=", round))
-				return exec.Command("sh", "-ec", `for d in "$0"/nodes/controller-?/etcd; do test -e "$d/joined"; grep -rq everywhere "$d/member"; done`, c.Dir).Run()
-			})
 			c.AwaitReady()
 			c.Run("fault", "kill", most[0]) // The third is needed for a quorum.
 			update("after=yes")
@@ -99,4 +99,30 @@ func TestTheControllersOutliveTheDisksOfMostByThemselves(t *testing.T) {
 			inDir(t, c, `! grep '^panic: ' logs/controller-*.log`)
 		})
 	}
+}
+
+// The follower's log names the same leader as the new one does.
+func TestAControllerWithARivalLogIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	first := awaitLeader(t, c)
+	others := controllersBut(first)
+	most, rival := []string{first, others[0]}, others[1]
+	both := func(fault string) {
+		for _, name := range most {
+			c.Run("fault", fault, name)
+		}
+	}
+	c.AwaitReady()
+	c.Run("fault", "pause", rival)
+	inDir(t, c, `touch nodes/$1/etcd/member/rival`, rival)
+	both("wipe")
+	both("start")
+	for next := awaitLeader(t, c); next != first; next = awaitLeader(t, c) {
+		c.Run("fault", "kill", next)
+		c.Run("fault", "start", next)
+	}
+	c.Run("fault", "resume", rival)
+	c.AwaitReady()
+	inDir(t, c, `test ! -e nodes/$1/etcd/member/rival`, rival)
 }

@@ -76,7 +76,7 @@ type candidate struct {
 }
 
 // Follow implements [index.Candidate].
-func (c candidate) Follow(address string) { c.link.SetLeader(address, nil) }
+func (c candidate) Follow(address, term string) { c.link.SetLeader(address, term, nil) }
 
 // Lead implements [index.Candidate].
 func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
@@ -88,7 +88,7 @@ func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 		return err
 	}
 	services := service.Start(term, c.service)
-	c.link.SetLeader(c.leader.Advertise, &front.Local{Handler: services.Handler(front.HandlerOptions), Metrics: term.ReadMetrics})
+	c.link.SetLeader(c.leader.Advertise, w.Term(), &front.Local{Handler: services.Handler(front.HandlerOptions), Metrics: term.ReadMetrics})
 	return term.Run(services.Reread)
 }
 

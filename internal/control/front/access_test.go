@@ -39,7 +39,7 @@ func TestEveryCallIsClosedToATenantOrWithinItsShare(t *testing.T) {
 		}))
 	defer leader.Close()
 	link, tenants := NewLink(leader.Client(), func() error { return nil }), newCrowd(32, 1, 1)
-	link.SetLeader(leader.Listener.Addr().String(), nil)
+	link.SetLeader(leader.Listener.Addr().String(), "", nil)
 	front := link.identify(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), tenants)
 	for range 16 {
 		defer tenants.calls.Try("greedy")()

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // A Link is a controller's way to whichever one leads. Goroutines may share it.
@@ -28,7 +29,7 @@ type Link struct {
 // NewLink returns a link that knows of no leader. It calls others with peers, and fails calls for as long as ready does.
 func NewLink(peers *http.Client, ready func() error) *Link {
 	s := &Link{peers: peers, ready: ready}
-	s.SetLeader("", nil)
+	s.SetLeader("", "", nil)
 	return s
 }
 
@@ -43,6 +44,7 @@ type Local struct {
 type knownLeader struct {
 	// address is empty if nobody is known to.
 	address  string
+	term     string
 	control  stetv1connect.ControlServiceClient
 	renewals *gatherer
 	// local is set if this controller does.
@@ -52,9 +54,9 @@ type knownLeader struct {
 	cancel context.CancelFunc
 }
 
-// SetLeader takes the address of the leader, or "" if none is known, and local if that is this controller. It ends the calls to the last.
-func (s *Link) SetLeader(address string, local *Local) {
-	l := &knownLeader{address: address, local: local, control: stetv1connect.NewControlServiceClient(s.peers, "https://"+address)}
+// SetLeader takes the address and the term of the leader, or "" if none is known, and local if that is this controller. It ends the calls to the last.
+func (s *Link) SetLeader(address, term string, local *Local) {
+	l := &knownLeader{address: address, term: term, local: local, control: stetv1connect.NewControlServiceClient(s.peers, "https://"+address)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.renewals = &gatherer{ctx: l.ctx, leader: stetv1connect.NewRelayServiceClient(s.peers, "https://"+address)}
 	if old := s.leader.Swap(l); old != nil {
@@ -95,9 +97,11 @@ func (s *Link) Announce(ctx context.Context, address string, keys []string, hear
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		if l.address != "" {
-			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{
+			req := connect.NewRequest(&v1.AnnounceRequest{
 				Address: address, ClusterKeys: keys, IndexSerial: s.vouched.Load(), Version: uint32(version.Current), ClockMs: time.Now().UnixMilli(),
-			}))
+			})
+			req.Header().Set(wire.TermHeader, l.term)
+			res, err := l.control.Announce(call, req)
 			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
 				s.vouched.Store(res.Msg.IndexSerial)
 			}

@@ -22,16 +22,16 @@ const leaderTTL = 3
 
 // A Candidate is a controller, as its elections see it.
 type Candidate interface {
-	// Follow takes the address of another controller that leads, or "" if none is known to.
-	Follow(address string)
+	// Follow takes the address and the [Writer.Term] of another controller that leads, or "" if none is known to.
+	Follow(address, term string)
 	// Lead runs a term, which is over when ctx ends, and returns why it ended.
 	Lead(ctx context.Context, w *Writer) error
 }
 
-func (db *DB) follow(c Candidate, address string) {
+func (db *DB) follow(c Candidate, address, term string) {
 	db.following.Store(address != "")
 	db.full.Store(false) // It is measured only while no other leads.
-	c.Follow(address)
+	c.Follow(address, term)
 }
 
 // Campaign has c lead or follow, one term after another, until ctx ends.
@@ -43,7 +43,7 @@ func (db *DB) Campaign(ctx context.Context, c Candidate) {
 	pace := retry.NewPace(5*time.Millisecond, 200*time.Millisecond)
 	for {
 		err := db.oneTerm(ctx, c)
-		db.follow(c, "")
+		db.follow(c, "", "")
 		if ctx.Err() != nil {
 			return
 		}
@@ -89,7 +89,7 @@ func (db *DB) oneTerm(ctx context.Context, c Candidate) error {
 		if err := db.deposeIfOld(call, string(res.Kvs[0].Value), res.Header.Revision); err != nil {
 			return err
 		}
-		db.follow(c, string(res.Kvs[0].Value))
+		db.follow(c, string(res.Kvs[0].Value), fmt.Sprint(res.Kvs[0].Lease))
 	}
 	return db.awaitChange(ctx, res.Header.Revision)
 }
@@ -140,7 +140,7 @@ func (db *DB) stand(ctx context.Context, c Candidate) error {
 		return err
 	}
 	defer func() {
-		db.follow(c, "")
+		db.follow(c, "", "")
 		ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 		defer cancel()
 		_, _ = db.etcd.Revoke(ctx, grant.ID) // Otherwise it lapses.
@@ -163,5 +163,5 @@ func (db *DB) stand(ctx context.Context, c Candidate) error {
 		end(errors.New("the leader's place has lapsed"))
 	}()
 	go func() { end(cmp.Or(db.awaitChange(ctx, won.Header.Revision), errDeposed)) }()
-	return c.Lead(ctx, &Writer{db: db, revision: won.Header.Revision})
+	return c.Lead(ctx, &Writer{db: db, revision: won.Header.Revision, lease: int64(grant.ID)})
 }

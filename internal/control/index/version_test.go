@@ -23,7 +23,7 @@ import (
 // A winner is a candidate that tells when it leads.
 type winner chan struct{}
 
-func (winner) Follow(string) {}
+func (winner) Follow(string, string) {}
 
 func (w winner) Lead(ctx context.Context, _ *Writer) error {
 	chans.Signal(w)

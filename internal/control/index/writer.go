@@ -22,8 +22,8 @@ var errDeposed = errors.New("another controller leads")
 // A Writer is the access to etcd of one term's leader. Goroutines may share it.
 type Writer struct {
 	db *DB
-	// revision is that at which the leader's key was made.
-	revision int64
+	// revision is that at which the leader's key was made, under lease.
+	revision, lease int64
 	// wrapped is the index's key, and storedBy the ID of the cluster's key under which etcd has it. Cipher is set once it has.
 	wrapped  keyring.Wrapped
 	storedBy string
@@ -33,6 +33,9 @@ type Writer struct {
 	// incomplete says that this term has left an actor's record out.
 	incomplete atomic.Bool
 }
+
+// Term names the term. Unlike a revision, that does not come again in an etcd that has gone back.
+func (w *Writer) Term() string { return fmt.Sprint(w.lease) }
 
 // whileLeading begins a transaction that does nothing once the leader's key is another.
 func (w *Writer) whileLeading(ctx context.Context) clientv3.Txn {

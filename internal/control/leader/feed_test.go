@@ -36,7 +36,7 @@ type leading struct {
 	writers chan *index.Writer
 }
 
-func (leading) Follow(string) {}
+func (leading) Follow(string, string) {}
 
 func (l leading) Lead(ctx context.Context, w *index.Writer) error {
 	l.writers <- w

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // Present is how long after its last announcement a member counts as ready.
@@ -54,6 +55,10 @@ func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.Announc
 	m := index.Member{Name: caller.Of(ctx).Node, Role: caller.Of(ctx).Role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins, Version: req.Msg.Version}
 	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
 		ms.t.serial.Witness(req.Msg.IndexSerial)
+	}
+	// One with a rival log may have the right address by chance. It is no part of a quorum, so it must not count as ready.
+	if term := req.Header().Get(wire.TermHeader); term != "" && term != ms.t.config.Index.Term() {
+		return nil, rpc.Errorf(connect.CodeUnavailable, "%s does not know of this leader's election", m.Name)
 	}
 	res, taken := &v1.AnnounceResponse{LeaderVersion: uint32(version.Current)}, false
 	if m.Name != ms.t.config.Name {

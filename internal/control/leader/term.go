@@ -39,6 +39,7 @@ type Index interface {
 	Rewrap(ctx context.Context) error
 	EncryptAll(ctx context.Context) error
 	Yield(ctx context.Context, to string) error
+	Term() string
 	Voters() []string
 	RemoveVoter(ctx context.Context, name string) error
 }

@@ -6,3 +6,6 @@ const (
 	// NodePath is the pattern below which it serves the metrics and profiles of one node.
 	NodePath = TargetsPath + "/{node}"
 )
+
+// TermHeader names the leader's term as an announcing controller's own etcd has it. Version 5 sends none.
+const TermHeader = "Stet-Term"
