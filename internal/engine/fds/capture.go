@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -35,7 +36,7 @@ type Tracker struct {
 	patience   patience
 	mountIDs   mountIDWait
 	watchLists watchLists
-	shapes     map[watchKey]fileref.Watched
+	watched    map[watchKey]notify.Inode
 	long       longFiles // the garbage collector closes the last ones
 	network    sockets.Tracker
 	ranks      ranks

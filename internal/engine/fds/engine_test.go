@@ -178,6 +178,31 @@ func TestHostDirectoryIsGone(t *testing.T) {
 	out.Succeed()
 }
 
+// A search comes after the pause, and helps only a later attempt.
+func TestACutNeedsNoSearchForNewWatches(t *testing.T) {
+	t.Parallel()
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	dir := hostDir(t)
+	check(t, os.WriteFile(dir+"/file", nil, 0o644))
+	check(t, os.Link(dir+"/file", dir+"/link"))
+	a := enginetest.New(t)
+	out := a.StartC("testdata/new_watches.c", dir)
+	out.Expect("ready\n")
+	for range 2 { // A restore forgets the paths.
+		_, err := a.TryCut(engine.CutOptions{Before: func(context.Context) error {
+			out.Send("+")
+			out.Expect("added\n")
+			return nil
+		}}, true)
+		check(t, err)
+		a.Move()
+	}
+	out.Send(".")
+	out.Succeed()
+}
+
 func TestHostFileIsCarried(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(hostDir(t), "lib.so")

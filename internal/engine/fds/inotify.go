@@ -136,14 +136,14 @@ func (c *capture) captureInotifies() error {
 	if err := unix.Stat(c.procs[0].Path("root"), &root); err != nil {
 		return fmt.Errorf("stat the actor's root: %w", err)
 	}
-	shapes := map[watchKey]fileref.Watched{}
+	watched := map[watchKey]notify.Inode{}
 	c.watchLists.last, c.watchLists.next = c.watchLists.next, map[string][]shownWatch{}
 	for _, d := range instances {
-		if err := c.captureWatches(d, inode{root.Dev, root.Ino}, shapes); err != nil {
+		if err := c.captureWatches(d, inode{root.Dev, root.Ino}, watched); err != nil {
 			return fmt.Errorf("%v: %w", d.slot, err)
 		}
 	}
-	c.shapes = shapes
+	c.watched = watched
 	return nil
 }
 
@@ -190,12 +190,13 @@ type unnamedWatch struct {
 	on       inode
 	onVolume bool
 	shape    fileref.Watched
+	address  uint64 // Of its inode in the kernel, or 0.
 	// mayBeGhost is false where a ghost with the same numbers would be another inode.
 	mayBeGhost bool
 }
 
-// captureWatches saves the watches of d but for their files, and notes in shapes those outside the volume.
-func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Watched) error {
+// captureWatches saves the watches of d but for their files, and notes in watched those outside the volume.
+func (c *capture) captureWatches(d *description, root inode, watched map[watchKey]notify.Inode) error {
 	shown, err := c.watchLists.parse(d.slot.info.rest)
 	if err != nil {
 		return err
@@ -203,7 +204,7 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 	keyOf := func(s shownWatch) watchKey { return watchKey{d.slot.tid, d.slot.fd, s.WD, s.on} }
 	unknown := map[int]bool{}
 	for _, s := range shown {
-		if s.on.dev != root.dev && c.shapes[keyOf(s)].Shape == fileref.AnyShape {
+		if s.on.dev != root.dev && c.watched[keyOf(s)].Address == 0 {
 			unknown[s.WD] = true
 		}
 	}
@@ -225,16 +226,16 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 			continue
 		}
 		if !w.onVolume {
-			w.shape = c.shapes[keyOf(s)]
-			if node, ok := inodes[s.WD]; node.IsDir {
+			node := cmp.Or(inodes[s.WD], c.watched[keyOf(s)])
+			if w.address = node.Address; node.IsDir {
 				w.shape.Shape = fileref.Directory
-			} else if ok {
+			} else if node.Address != 0 {
 				if w.shape.Shape = fileref.NoDirectory; c.sb.Devices().IsOverlay(s.on.dev) {
 					w.shape.Address = node.Address
 				}
 			}
 			// In a sandbox of the release before, only an overlay's directories have its device.
-			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape.Shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev) || shmem.OnDevice(s.on.dev)
+			watched[keyOf(s)], w.mayBeGhost = node, w.shape.Shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev) || shmem.OnDevice(s.on.dev)
 		}
 		c.state.unnamed = append(c.state.unnamed, w)
 	}
@@ -251,7 +252,7 @@ func (s *State) NameWatches(table *fileref.Table) {
 			}
 		}
 		if w.File == 0 && !w.onVolume {
-			w.File = table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape)
+			w.File = table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape, w.address)
 		}
 		if w.File != 0 {
 			w.Handle = nil

@@ -90,13 +90,26 @@ type watched struct {
 // vanished is how many searches must miss an inode. One can miss a file that is being renamed.
 const vanished = 2
 
-// lookUp returns the path that the last search found, if it still leads to id.
+// lookUp returns the path that was last found, if it still leads to id.
 func (f *Finder) lookUp(sb *sandbox.Sandbox, id fid) (string, bool) {
 	if f.misses[id] >= vanished {
 		return nowhere, true
 	}
 	name, ok := f.known[id]
 	return name, ok && leadsToFID(sb, name, id)
+}
+
+// learn remembers a path, and reports true, if that leads to id.
+func (f *Finder) learn(sb *sandbox.Sandbox, id fid, name string) bool {
+	if !leadsToFID(sb, name, id) {
+		return false
+	}
+	if f.known == nil {
+		f.known = map[fid]string{}
+	}
+	f.known[id] = name
+	delete(f.misses, id)
+	return true
 }
 
 func leadsToFID(sb *sandbox.Sandbox, name string, id fid) bool {

@@ -44,6 +44,7 @@ type Table struct {
 	sb     *sandbox.Sandbox
 	cache  *Cache
 	finder *Finder
+	namer  func() mounts.Namer // It is used under mu.
 	shared *shmem.Set
 
 	mu      sync.Mutex
@@ -97,7 +98,7 @@ type ghostRef struct {
 // NewTable returns an empty table for a cut of the actor in sb. finder is the actor's own.
 func NewTable(sb *sandbox.Sandbox, cache *Cache, finder *Finder, shared *shmem.Set) *Table {
 	return &Table{
-		sb: sb, cache: cache, finder: finder, shared: shared,
+		sb: sb, cache: cache, finder: finder, shared: shared, namer: sync.OnceValue(func() mounts.Namer { return mounts.NewNamer(sb) }),
 		byName: map[name]*entry{}, byInode: map[inode]ghostRef{}, removed: map[inode]removedDir{}, above: map[ID][]inode{},
 	}
 }
@@ -198,10 +199,10 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 }
 
 // AddWatched names an inode that nothing holds open, by its device, number and handle
-// as inotify shows them. The actor must be stopped. If its path is not known yet, Finish
-// searches for it and returns [obstacle.Searched], since only a later
-// cut can tell that the path is right.
-func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
+// as inotify shows them. address is where the kernel had it, or 0. The actor must be stopped.
+// If neither an earlier cut nor the kernel knows its path, Finish searches for it and returns
+// [obstacle.Searched], since only a later cut can tell that the path is right.
+func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched, address uint64) ID {
 	if paths := t.Mounts.PathsOf(dev, ino); paths != nil {
 		return t.AddPlain(dev, ino, paths[0])
 	}
@@ -209,6 +210,11 @@ func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
 	name, ok := t.finder.lookUp(t.sb, id)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !ok && address != 0 {
+		if guess, found := t.namer().Guess(address); found && t.finder.learn(t.sb, id, guess) {
+			name, ok = guess, true
+		}
+	}
 	t.watched = append(t.watched, watched{id, ino, ok})
 	e := &entry{id: ID(len(t.entries) + 1), host: -1, file: File{Path: Path(name), System: !kernelMade.MatchString(name)}}
 	t.entries = append(t.entries, e)

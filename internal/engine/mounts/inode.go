@@ -41,18 +41,34 @@ func (t *Table) NameInode(inode uint64) (*Inode, error) {
 	return &Inode{Path: path}, t.errLocked()
 }
 
+// A Namer guesses the paths of inodes in an actor's own mounts, during one pause.
+type Namer struct{ table *Table }
+
+// NewNamer returns one for a sandbox whose actor is stopped.
+func NewNamer(sb *sandbox.Sandbox) Namer { return Namer{&Table{sb: sb, reader: newReader()}} }
+
+// Guess returns the path that the kernel remembers for the inode at that address. The caller must check it: the inode may have gone.
+func (n Namer) Guess(inode uint64) (path string, found bool) {
+	if Load() != nil || n.table.Err != nil {
+		return "", false
+	}
+	path, found = n.table.sourceOf(inode, n.table.Field("inode", inode, "i_sb"))
+	return path, found && n.table.Err == nil
+}
+
 func (t *Table) onVolume(inode uint64) Inode {
 	return Inode{Number: uint32(t.Field("inode", inode, "i_ino")), Generation: uint32(t.Field("inode", inode, "i_generation"))}
 }
 
 func (t *Table) sourceOf(inode, super uint64) (path string, found bool) {
-	for link := t.Field("inode", inode, "i_dentry"); link != 0; link = t.Pointer(link) {
+	const mostNames = 1 << 16 // Memory that has been freed can seem to have a ring of them.
+	for n, link := 0, t.Field("inode", inode, "i_dentry"); link != 0 && n < mostNames; n, link = n+1, t.Pointer(link) {
 		dentry := t.Container("dentry", "d_alias|d_u.d_alias", link)
 		if t.entry(dentry).deleted {
 			continue
 		} else if origin := t.originOf(dentry); origin != nil {
 			return origin.path + t.path(origin.root, dentry), true
-		} else if t.madeWithin(super) {
+		} else if t.survey != nil && t.madeWithin(super) {
 			return t.pathIn(t.systemOf(super), dentry), true
 		}
 	}
