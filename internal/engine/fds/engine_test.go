@@ -190,10 +190,12 @@ func TestACutNeedsNoSearchForNewWatches(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("testdata/new_watches.c", dir)
 	out.Expect("ready\n")
+	attempts := 0
 	for range 2 { // A restore forgets the paths.
 		_, err := a.TryCut(engine.CutOptions{Before: func(context.Context) error {
 			out.Send("+")
-			out.Expect("added\n")
+			attempts++
+			out.ExpectCount("added\n", attempts)
 			return nil
 		}}, true)
 		check(t, err)

@@ -178,8 +178,12 @@ func (c *Checkpoint) learn(now time.Time, o Outcome) {
 	if p.sleepers.note(o.Err); o.WantedShield {
 		p.sleepers.shielded = waryCuts
 	}
+	searched := obstacle.In(o.Err, obstacle.Searched)
+	if searched {
+		p.searches++
+	}
 	// Only a few in a row end so, and each makes the next more likely to work.
-	adapts := sleeperSpoilt(o.Err) || obstacle.In(o.Err, obstacle.SlowFlush) && p.flush.get() < LongFlush/2
+	adapts := sleeperSpoilt(o.Err) || searched && p.searches <= searchBursts || obstacle.In(o.Err, obstacle.SlowFlush) && p.flush.get() < LongFlush/2
 	switch {
 	case adapts:
 		p.waste.forgive(now, o.Err)
@@ -187,7 +191,7 @@ func (c *Checkpoint) learn(now time.Time, o Outcome) {
 		p.waste.note(now, o.Paused, o.Err)
 	}
 	if o.Err == nil {
-		p.slowStops, p.late = 0, lateThreads{}
+		p.slowStops, p.searches, p.late = 0, 0, lateThreads{}
 	} else if slow {
 		p.slowStops = weigh(p.slowStops, now.Sub(c.attempt.began))
 	}

@@ -14,6 +14,7 @@ import "time"
 // It has one checkpoint at a time.
 type Policy struct {
 	slowStops int // Counts the stops that ran past their limit since the last cut.
+	searches  int // Likewise for the attempts that had to find watched files.
 	late      lateThreads
 	sleepers  caution
 	waste     waste
