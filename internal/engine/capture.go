@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -40,7 +41,7 @@ type capture struct {
 // capture reads the stopped tree, every kind of state at once.
 func (c *cutter) capture(p *pause, k *capture) error {
 	defer c.config.Stage.Hurry()()
-	if err := c.surveyNested(p, k); err != nil {
+	if err := cmp.Or(c.checkDebugged(p), c.surveyNested(p, k)); err != nil {
 		return cmp.Or(p.Check(), err)
 	}
 	var beside, parts errgroup.Group
@@ -110,6 +111,28 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	}
 	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()
 	return err
+}
+
+func (t *Tree) clusterVersion() version.Version {
+	if t.config.Version == nil {
+		return version.Oldest
+	}
+	return t.config.Version.Load()
+}
+
+// checkDebugged waits out the traced threads that some worker of the cluster could not give back to their debuggers.
+func (c *cutter) checkDebugged(p *pause) error {
+	if c.clusterVersion() >= version.DebuggedJobs {
+		return nil
+	}
+	for _, process := range p.Procs {
+		for _, t := range process.Threads {
+			if d := t.Debug; d != nil && (d.Continued || d.StopWaits) {
+				return fmt.Errorf("job control is stopping pid %d, which a debugger is tracing: %w", t.NSTid, obstacle.Busy)
+			}
+		}
+	}
+	return nil
 }
 
 // finish completes a capture while the actor runs again.

@@ -3,10 +3,18 @@ package engine_test
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/obstacle"
 )
 
 // The job is as after Ctrl-Z in a shell under strace. Its parent asks until the stop has reached each of its threads, and strace has seen that.
@@ -65,4 +73,84 @@ func TestACutFailsNoCallOfATracedThreadWhoseJobIsBeingStopped(t *testing.T) {
 	}}, false)
 	out.Send("\n")
 	out.Succeed()
+}
+
+func TestJobControlUnderADebuggerIsSaved(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for _, story := range []string{"continued attach", "continued seize", "stop_waits attach"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			out := a.StartC("testdata/debugged_jobs.c", strings.Fields(story)...)
+			for step := range 2 { // The thread waits in a call, and then at a signal.
+				out.ExpectCount("ready\n", step+1)
+				a.Cut()
+				a.Move()
+				a.Cut()
+				out.Send("\n")
+			}
+			out.Succeed()
+		})
+	}
+}
+
+func TestAStoppedProcessThatItsDebuggerHasLedToACallIsSaved(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopping_job.c")
+	out.Expect("ready\n")
+	a.Cut()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}
+
+func TestATracedThreadMissesNoStopThatBeginsInAPause(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for _, way := range []string{"attach", "seize"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			out := a.StartC("testdata/debugged_jobs.c", "stopped_in_a_pause", way)
+			out.Expect("ready\n")
+			threads, err := a.Sandbox.Cgroup().Threads()
+			must(t, err)
+			traced := threads[slices.IndexFunc(threads, func(tid pidns.HostPID) bool {
+				status, _ := hostproc.ReadStatus(tid)
+				return slices.Contains(threads, status.TracerPid)
+			})]
+			enough := errors.New("enough")
+			for sent := false; !sent; {
+				_, err := a.Tree.Cut(t.Context(), engine.CutOptions{Stopped: func(time.Duration) error {
+					sent = true
+					return errors.Join(unix.Kill(int(traced), unix.SIGSTOP), enough)
+				}})
+				if !sent && !obstacle.In(err) {
+					t.Fatal(err)
+				}
+			}
+			out.Send("\n")
+			out.Succeed()
+		})
+	}
+}
+
+// The program stops itself to wait for gdb.
+func TestGDBKeepsAStoppedProgramThatItHasContinued(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "gdb")
+	a := enginetest.New(t)
+	out := a.Start("bash", "-c", `sh -c 'kill -STOP $$; echo runs; until [ -e go ]; do :; done; exit 7' &
+until grep -q stopped /proc/$!/status; do sleep 0.01; done
+exec gdb -q -nx -p $! -ex 'handle SIGSTOP nostop noprint nopass' -ex continue`)
+	out.Expect("runs\n")
+	for range 2 {
+		a.Cut()
+		a.Move()
+	}
+	a.Run("touch", "go")
+	out.Expect("exited with code 07")
 }

@@ -105,9 +105,3 @@ func TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6(t *testing.T) {
 	}
 	must(t, a.Tree.Restore(t.Context(), a.Last.State, a.Store))
 }
-
-func TestKnownAStoppedProcessThatItsDebuggerHasContinuedIsNotSaved(t *testing.T) {
-	a := enginetest.New(t)
-	a.StartC("testdata/stopping_job.c").Expect("ready\n")
-	a.Cut()
-}

@@ -67,11 +67,7 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 	if err != nil {
 		return err
 	}
-	cluster := version.Oldest
-	if c.config.Version != nil {
-		cluster = c.config.Version.Load()
-	}
-	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey, p.Procs[0], cluster)
+	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey, p.Procs[0], c.clusterVersion())
 	k.NestedIPC = map[nest.ID]*sysv.State{}
 	for id, members := range survey.Occupied(nest.IPC) {
 		if k.NestedIPC[id], err = sysv.CaptureNested(sb, members); err != nil {

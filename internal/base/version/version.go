@@ -80,6 +80,9 @@ const StoredHolds Version = 6
 // SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
 const SealedIndex Version = 6
 
+// DebuggedJobs is the first version whose cuts may hold a traced thread that runs in a stopped job, or that a SIGSTOP waits for.
+const DebuggedJobs Version = 6
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

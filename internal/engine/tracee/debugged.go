@@ -40,6 +40,10 @@ type Debugging struct {
 	Resume int `cbor:",omitempty"`
 	// Stranger says that the debugger could not attach to it as they are.
 	Stranger bool `cbor:",omitempty"`
+	// StopWaits says that a SIGSTOP waits for the thread, as gdb's does if the thread meets a breakpoint first.
+	StopWaits bool `cbor:",omitempty"`
+	// Continued says that the debugger has led it out of a job control stop, which lasts until a SIGCONT all the same.
+	Continued bool `cbor:",omitempty"`
 	// Watchpoints are the debug registers, if any has been set.
 	Watchpoints map[int]uint64 `cbor:",omitempty"`
 }
@@ -158,10 +162,11 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 			return sent, hostproc.ErrGone
 		}
 		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
+		interrupts := d.Seized && jobOf(&r, task) != jobStopped // There an interrupt looks like the job's stop.
 		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
 		leave := trapping || work&(emulates|steps) != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
 		// One that runs with its signals blocked is likely to be starting a thread, and so about to stop for that event.
-		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.Elapsed() < vforkPatience
+		risky := !interrupts && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.Elapsed() < vforkPatience
 		switch {
 		case status.State == 't' && task.Number("jobctl")&listening != 0: // It takes no other request.
 			d.Resume = unix.PTRACE_LISTEN
@@ -179,7 +184,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		if d.Resume = unix.PTRACE_CONT; work&syscallTrace != 0 {
 			d.Resume = unix.PTRACE_SYSCALL
 		}
-		if d.Seized {
+		if interrupts {
 			err = l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0))
 		} else {
 			sent = harmlessSignal(status)
@@ -205,7 +210,8 @@ func harmlessSignal(s hostproc.Status) unix.Signal {
 // debugRegisters is where they are in the kernel's struct user.
 const debugRegisters = 848
 
-// inspect reads the stopped thread through its debugger. It returns sent unless that has made the stop.
+// inspect reads the stopped thread through its debugger. It returns the signal that the thread must take
+// before it leaves the debugger, which is sent unless that has made the stop.
 func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	const byTkill = -6
 	var info ptrace.Siginfo
@@ -220,7 +226,6 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	message, control, work := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7"), task.Number("thread_info.syscall_work")
 	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
 	l.filters = seccomp.Of(&r, task, l.tracer.group.options.Filters)
-	stopping := jobIsStopping(&r, task.Number("signal"))
 	if err = errors.Join(err, r.Err); err != nil {
 		return 0, err
 	}
@@ -248,8 +253,10 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 			return 0, Unsupported("it at a signal from a full queue, until its debugger has waited for it")
 		}
 	}
-	if stopping && !d.listens() { // The detach would take its part in that stop, and it would run on afterwards.
-		return 0, fmt.Errorf("job control is stopping it: %w", obstacle.Busy)
+	if err := l.inspectJob(sent); err != nil {
+		return 0, err
+	} else if d.StopWaits {
+		sent = unix.SIGSTOP
 	}
 	if d.Resume != 0 {
 		restart.UndoInterruption(&l.Regs)
@@ -263,12 +270,6 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 		}
 	}
 	return sent, err
-}
-
-// jobIsStopping reports whether job control has stopped the process with that signal_struct, or has begun to.
-func jobIsStopping(r *kernel.Reader, signals uint64) bool {
-	const stopped = 1 // SIGNAL_STOP_STOPPED
-	return r.Field("signal_struct", signals, "flags")&stopped != 0 || r.Field("signal_struct", signals, "group_stop_count") != 0
 }
 
 // wayToLoop returns the registers that take the thread from its stop to its loop. The call that one
@@ -307,9 +308,10 @@ func (s *stopper) seizeParked(t *Thread) error {
 	if _, err := t.await(); err != nil {
 		return err
 	}
-	if t.state = stopped; t.Debug.listens() {
+	if t.state = stopped; t.Debug.listens() || t.Debug.Continued {
 		t.JobStop = t.jobStop
 	}
+	t.jobMoved = t.jobStop != t.JobStop
 	return t.putBack()
 }
 

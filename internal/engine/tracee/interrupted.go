@@ -15,8 +15,9 @@ import (
 // interrupted returns the view of the thread that package restart works on. It shares the thread's Regs.
 func (t *Thread) interrupted() *restart.Thread {
 	return &restart.Thread{
-		Tid: t.Tid, NSTid: t.NSTid, Regs: &t.Regs, Mask: t.Mask, Status: &t.Status, Switches: t.switches, JobStopped: t.jobStop != 0,
-		Debugged: t.Debug != nil, DebuggerListens: t.Debug != nil && t.Debug.Options&unix.PTRACE_O_TRACESECCOMP != 0,
+		Tid: t.Tid, NSTid: t.NSTid, Regs: &t.Regs, Mask: t.Mask, Status: &t.Status, Switches: t.switches,
+		JobStopped: t.jobStop != 0 && (t.Debug == nil || !t.Debug.Continued),
+		Debugged:   t.Debug != nil, DebuggerListens: t.Debug != nil && t.Debug.Options&unix.PTRACE_O_TRACESECCOMP != 0,
 		Notes: &t.notes, Process: processOf{t},
 	}
 }

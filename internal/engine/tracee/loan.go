@@ -124,6 +124,8 @@ func (l *loan) giveBack() (err error) {
 		// A thread whose job has stopped traps before the interrupt, which then stays pending. The second trap leaves none either way.
 		interrupt := l.request(unix.PTRACE_INTERRUPT, 0, 0)
 		calls = []inject.Call{l.request(unix.PTRACE_SEIZE, 0, 0), interrupt, l.await(unix.WNOWAIT), interrupt, l.request(unix.PTRACE_CONT, 0, 0)}
+	} else if job, _ := l.readJob(); job != jobRuns { // Likewise before the SIGSTOP of an attach.
+		calls = append(calls, l.await(unix.WNOWAIT), inject.NewCall(unix.SYS_TKILL, l.id(), unix.SIGSTOP), l.request(unix.PTRACE_CONT, 0, 0))
 	}
 	if calls = append(calls, l.await(unix.WNOWAIT)); guise.hidden {
 		calls = append(calls, l.hideAgain(guise)...)
@@ -139,7 +141,9 @@ func (l *loan) giveBack() (err error) {
 		calls = append(calls, l.await(0))
 	}
 	l.returned = true
-	if err := l.debugger.Run(slices.Concat(guise.on, calls, guise.off)...); err != nil || guise.mixed == nil {
+	if err := l.debugger.Run(slices.Concat(guise.on, calls, guise.off)...); err != nil {
+		return err
+	} else if err := l.repeatStop(); err != nil || guise.mixed == nil {
 		return err
 	}
 	return l.checkHidden(guise.mixed)
