@@ -138,6 +138,31 @@ func TestATracedThreadMissesNoStopThatBeginsInAPause(t *testing.T) {
 	}
 }
 
+// After its first stop such a call goes on as restart_syscall, which means nothing to another kernel.
+func TestAWaitThatHasBeenStoppedTwiceOutlastsAMove(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopped_twice.c")
+	out.Expect("ready\n")
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}
+
+func TestACutWaitsOutATracedThreadThatIsAboutToRestartACall(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopped_twice.c", "traced")
+	out.Expect("ready\n")
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) {
+		t.Errorf("the cut gave %v", err)
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
 // The program stops itself to wait for gdb.
 func TestGDBKeepsAStoppedProgramThatItHasContinued(t *testing.T) {
 	t.Parallel()

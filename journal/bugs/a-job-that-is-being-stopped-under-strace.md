@@ -10,9 +10,6 @@ A run of such a job, when stopped jobs were first saved, had missed this: its th
 
 **Cost.** One more trap in each pause for each thread that `strace` traces.
 
-**Left,** by reading: if a sibling begins the stop just after a thread has been borrowed, that thread can run on until the next one.
-
 **Test.** `TestACutFailsNoCallOfATracedThreadWhoseJobIsBeingStopped` failed before.
 
-**Open,** from the same tester: a program that stops itself to wait for gdb is not saved after `continue`, before this fix too. The kernel counts it as stopped until a `SIGCONT`, and stops it again at each detach.
-A cut would have to save that it runs in a stopped job. That was not tried. `TestKnownAStoppedProcessThatItsDebuggerHasContinuedIsNotSaved` shows it.
+This left [a stop that begins during the pause](a-borrowed-thread-takes-a-stop-unseen.md) and [a stopped process that gdb has continued](a-stopped-process-that-gdb-has-continued.md), which have since been fixed.

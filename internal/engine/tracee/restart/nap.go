@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // Unless a [Sleep] is known, the kernel does not tell how much of a timeout is left. It does tell when a thread last
@@ -115,6 +116,28 @@ func identifyRestart(tid pidns.HostPID, firstArgument uint64) Nap {
 		n.call = unix.SYS_NANOSLEEP
 	}
 	return n
+}
+
+// readRestartBlock is like identifyRestart for a thread that is out of its sleep, as a stopped job's is. It returns 0 if the kernel does not tell.
+// What that keeps for the calls is a union. It begins with the first argument of a poll or a futex, and with the clock of a sleep.
+func (t *Thread) readRestartBlock() uint32 {
+	var r kernel.Reader
+	task, argument := r.Task(t.Tid, 0), t.Regs.Rdi
+	first, clock := task.Number("restart_block.poll.ufds"), task.Number("restart_block.nanosleep.clockid")
+	count, timed := task.Number("restart_block.poll.nfds"), task.Number("restart_block.poll.has_timeout")
+	switch sleeps := first != argument || argument != 0 && argument < page.Size; {
+	case r.Err != nil:
+		return 0
+	case sleeps && (argument < page.Size || uint32(argument) == uint32(clock)):
+		return unix.SYS_CLOCK_NANOSLEEP
+	case sleeps:
+		return unix.SYS_NANOSLEEP
+	case timed > 1: // A futex has its flags there, with that for a timeout.
+		return unix.SYS_FUTEX
+	case argument == 0 || count != 0 || timed != 0: // Otherwise it may be a sleep on a clock of processor time.
+		return unix.SYS_POLL
+	}
+	return 0
 }
 
 // mayHaveTimeout reports whether a call's timeout could have been running for a while,

@@ -176,8 +176,12 @@ func (t *Thread) KeepDeadline(n Nap) {
 		if original == 0 && n.Lasted(t.Switches) {
 			original = n.call
 		}
+		seen := t.JobStopped || n.Lasted(t.Switches)
+		if original == 0 && seen {
+			original = t.readRestartBlock()
+		}
 		if original == 0 {
-			t.Notes.unseen = !t.JobStopped && !n.Lasted(t.Switches)
+			t.Notes.unseen = !seen
 			return
 		}
 	}
@@ -313,13 +317,17 @@ func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	forgetIdentity(&regs)
 	AlarmCountdown(&regs)
 	nr, mark := splitCall(&regs)
+	restarting := func() error { return fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, obstacle.Busy) }
+	if nr == unix.SYS_RESTART_SYSCALL && -regs.Rax == uint64(unix.ENOSYS) && t.Debugged { // It is held at the entry.
+		return regs, restarting()
+	}
 	if regs.Orig_rax == amd64.NoSyscall || regs.Rax != amd64.RestartBlock && (nr != unix.SYS_RESTART_SYSCALL || regs.Rax != amd64.RestartNoHand) {
 		return regs, nil
 	}
 	kind := int(mark >> tagKindBit)
 	if kind == 0 || kind >= len(blockCalls) {
 		if t.Notes.unseen {
-			return regs, fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, obstacle.Busy)
+			return regs, restarting()
 		}
 		regs.Rax, regs.Orig_rax = amd64.Interrupted, amd64.NoSyscall
 		return regs, nil

@@ -1,0 +1,13 @@
+# A stopped process that gdb had continued was not saved
+
+**Found by** a model as tester. A program stopped itself to wait for gdb. After `continue`, every checkpoint failed.
+
+**Cause.** The kernel counts such a job as stopped until a `SIGCONT`, and stops its threads again at each detach. A cut took that for a stop under way, and waited for its end.
+
+**Fix.** A cut tells the two apart: no thread has yet to take its part. It saves the job as stopped, and the thread as its debugger has it.
+An attach to a stopped job traps once before its own `SIGSTOP`, so the debugger leads the thread one stop further. An interrupt there looks just like the job's stop, so a seized thread is halted by a harmless signal instead.
+Earlier workers would lose step at that attach, so such a cut needs version 6.
+
+**Cost.** A few more reads of the kernel's memory and one of `/proc`, for each traced thread in a pause.
+
+**Tests.** `TestJobControlUnderADebuggerIsSaved`, `TestGDBKeepsAStoppedProgramThatItHasContinued` and `TestAStoppedProcessThatItsDebuggerHasLedToACallIsSaved`, the former known test, failed before.

@@ -1,0 +1,12 @@
+# A move failed the sleep of a job that had been stopped twice
+
+**Found by** a model, in [a run of a job that was stopped again and again](a-borrowed-thread-takes-a-stop-unseen.md). `nanosleep` failed with `EINTR` after a move, with no handler, in three runs of three. It needs no debugger.
+
+**Cause.** After a first stop, a sleep, `poll` or timed `futex` goes on as `restart_syscall`, which means nothing to another kernel. A cut learnt the first call from where the thread slept, and a stopped thread sleeps in none.
+A thread that `strace` held at the entry of `restart_syscall` was saved as it was, with the same result.
+
+**Fix.** The cut reads what the kernel keeps for the restart, and tells the calls apart by how that matches their arguments. It waits out the entry.
+
+**Cost.** One read of the kernel's memory for such a thread. As after a first stop, its timeout counts from the first cut that finds it stopped, so the wait can end late.
+
+**Tests.** `TestAWaitThatHasBeenStoppedTwiceOutlastsAMove`, with ten waits, and `TestACutWaitsOutATracedThreadThatIsAboutToRestartACall` fail without their halves of the fix.
