@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-containerregistry/pkg/name"
 	oci "github.com/google/go-containerregistry/pkg/v1"
@@ -406,18 +405,9 @@ func TestARestartedWorkerSavesAnImagesActorAgain(t *testing.T) {
 	if err = errors.Join(err, store.Delete(ctx, h.Latest().Manifest.Key)); err != nil {
 		t.Fatal(err)
 	}
-	began := time.Now()
-	c.Run("fault", "restart", "worker-1")
-	away := time.Since(began)
-	c.Eventually(func() error {
-		if _, err := c.Try("checkpoint", "a"); c.Inspect("a").Epoch == h.Epoch {
-			return err
-		}
-		return nil // No other instance can start without the manifest.
-	})
-	if now := c.Inspect("a"); now.Epoch != h.Epoch && away > time.Second {
-		t.Skipf("its worker was away for up to %v, after which a failover is right", away)
-	} else if now.Epoch != h.Epoch {
+	c.CrashWorker("worker-1")
+	c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
+	if now := c.Inspect("a"); now.Epoch != h.Epoch {
 		t.Fatalf("it is another instance: %+v", now)
 	}
 	c.Run("fault", "wipe", "worker-1")

@@ -54,7 +54,7 @@ func TestOutboundRulesFollowTheActor(t *testing.T) {
 	}
 	hold("at first")
 	expect(t, url+"/add", 1)
-	c.Run("fault", "restart", "worker-1")
+	c.CrashWorker("worker-1")
 	hold("after a restart")
 	c.Run("node", "drain", "worker-1")
 	c.Run("fork", "none", "copy")

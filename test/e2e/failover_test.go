@@ -98,7 +98,7 @@ func TestActorsOutliveTheirWorkerTheirStoreAndTheCluster(t *testing.T) {
 	a := startAgent(t, c, "c", "worker-1", 200*time.Millisecond)
 	for range 3 {
 		before := c.Checkpoint(a.Name)
-		c.Run("fault", "restart", "worker-1")
+		c.CrashWorker("worker-1")
 		c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before+3 })
 	}
 	c.Run("fault", "kill", "store-2")

@@ -54,15 +54,16 @@ while time.process_time() < 0.3: pass`
 	c := localtest.Start(t, "--workers", "2")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
 	acme, rounds := c.Tenant("acme"), 0
-	then := func(c *localtest.Cluster, args ...string) {
+	round := func() {
 		acme.Run("exec", "a", "--", "python3", "-c", work, networktest.Public.String())
-		c.Run(args...)
 		rounds++
 	}
+	then := func(c *localtest.Cluster, args ...string) { round(); c.Run(args...) }
 	acme.Run("run", "--name", "a", "--interval", "0", "-l", "user=ada", "--", "sleep", "infinity")
 	acme.Run("checkpoint", "a", "--label", "first")
 	then(c, "move", "acme/a")
-	then(c, "fault", "restart", c.Inspect("acme/a").Node)
+	round()
+	c.CrashWorker(c.Inspect("acme/a").Node)
 	then(acme, "suspend", "a")
 	acme.Run("resume", "a")
 	then(acme, "rollback", "a", "first")
@@ -74,6 +75,9 @@ while time.process_time() < 0.3: pass`
 	then(acme, "rm", "a")
 
 	story, last := feedOf(t, c, "acme", "a")
+	if i := slices.Index(story, "running stet"); i > 1 && story[i-2] == "running admin move" && strings.HasPrefix(story[i-1], "pending") {
+		story = slices.Delete(story, i, i+1) // The crash has outlasted the lease, and the same instance has gone on.
+	}
 	story = slices.DeleteFunc(story, func(s string) bool { return strings.HasPrefix(s, "pending") })
 	want := []string{
 		"create token", "running token create", "move admin", "running admin move", "suspend token", "suspended token suspend", "resume token", "running token resume",
