@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -113,9 +115,9 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// Its mounts have no path, where any new namespace would copy them and keep the first mounting alive. It runs alone, as a fork would too.
 func TestEachMountingOfAVolumeHasItsOwnName(t *testing.T) {
-	t.Parallel()
-	dir, layer, image := t.TempDir(), t.TempDir(), path.Join(t.TempDir(), "image")
+	layer, image := t.TempDir(), path.Join(t.TempDir(), "image")
 	mountVolume(t, layer)
 	must(t, exec.Command("mkfs.ext4", "-q", image, "8M").Run())
 	device, err := exec.Command("losetup", "--find", "--show", image).Output()
@@ -124,9 +126,13 @@ func TestEachMountingOfAVolumeHasItsOwnName(t *testing.T) {
 	defer func() { must(t, exec.Command("losetup", "--detach", loop).Run()) }()
 	var names []string
 	for range 2 {
-		must(t, unix.Mount(loop, dir, "ext4", 0, ""))
+		fs, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+		must(t, errors.Join(err, unix.FsconfigSetString(fs, "source", loop), unix.FsconfigCreate(fs)))
+		mount, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, 0)
+		must(t, errors.Join(err, unix.Close(fs)))
+		dir := fmt.Sprint("/proc/self/fd/", mount)
 		names = append(names, mountOf(dir, layer), mountOf(dir, layer))
-		must(t, unix.Unmount(dir, 0))
+		must(t, unix.Close(mount))
 	}
 	if names[0] == "" || names[0] != names[1] || names[1] == names[2] {
 		t.Errorf("the names are %q", names)
