@@ -9,11 +9,13 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // All nodes here share one clock, so two further controllers say that it is a day ahead.
+// It runs alone, as that puts the agreed time of every cluster in this process a day back.
 func TestALeaderWhoseClockIsAheadRemovesNoActor(t *testing.T) {
-	t.Parallel()
+	t.Cleanup(func() { wallclock.Agree(time.Now().UnixMilli(), time.Now()) })
 	c := newCluster(t, 1, 1)
 	c.run("a", "")
 	const left = 5 * time.Second

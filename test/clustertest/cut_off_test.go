@@ -140,12 +140,12 @@ func TestCommandsReachAnActorWhoseMoveWaitsForTheStore(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2)
 	c.run("a", "w1")
+	must(c.Checkpoint(c.ctx, "a", ""))(t) // A run returns before its instance can commit, and until then a move is refused.
 	source := c.nodes["w1"].host
 	source.stalledRounds.Store(true)
 	defer source.stalledRounds.Store(false)
-	go c.Move(c.ctx, "a", "w2") //nolint:errcheck // It outlasts the test.
-	c.eventually("the move has begun", func() bool { return c.inspect("a").State == "moving" })
 	source.storeless.Store(true)
+	go c.Move(c.ctx, "a", "w2") //nolint:errcheck // It outlasts the test.
 	c.eventually("the move waits", func() bool {
 		a := c.inspect("a")
 		return a.State == "moving" && strings.Contains(a.Reason, "cannot reach the store")

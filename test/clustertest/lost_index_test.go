@@ -88,11 +88,10 @@ func TestTwoControllersFromBackupsCostNoActorAnything(t *testing.T) {
 		c.kill(name)
 		n, run := c.nodes[name], c.nodes[name].run
 		n.run = func(ctx context.Context) error { // As its unit does.
-			for {
-				if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
-					return err
-				}
+			if err := run(ctx); !errors.Is(err, index.ErrOutdated) {
+				return err
 			}
+			return run(ctx) // One restart must do.
 		}
 		c.start(name)
 	}
