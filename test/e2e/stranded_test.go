@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,17 +14,23 @@ import (
 )
 
 // The program fills so many connections at once and closes them. It exits with 0 once the file go is there.
+// They count as full once they have taken nothing during many echoes, which a stall of their path would hold up too.
 const closer = `
 import os, select, socket, sys, time
 all = [socket.create_connection(("far.example", 8000)) for _ in range(int(sys.argv[1]))]
-while ready := select.select([], all, [], 1)[1]:
+echo, quiet = socket.create_connection(("far.example", 8009)), 0
+while quiet < 20:
+    ready = select.select([], all, [], 0.05)[1]
     for s in ready: s.send(bytes(65536), socket.MSG_DONTWAIT)
-for s in all: s.close()
+    if not ready: echo.send(b"."); echo.recv(1)
+    quiet = 0 if ready else quiet + 1
+for s in echo, *all: s.close()
 print("closed")
 while not os.path.exists("go"): time.sleep(0.05)`
 
 func runCloser(t *testing.T, c *localtest.Cluster, count int, flags ...string) []net.Conn {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8009))
 	c.Run(append(append([]string{"run", "--name=a"}, flags...), "--", "python3", "-uc", closer, fmt.Sprint(count))...)
 	all := acceptAll(t, l, count)
 	awaitOutput(c, "closed")
