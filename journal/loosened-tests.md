@@ -38,6 +38,15 @@ Each test now also makes its old demand, with no operator and no excuse, in the 
 | `TestGroupsSplitThroughFaults` | A wipe overtakes a crash |
 | `TestAPowerCutWaitsForEveryDiskOrAnOperator` | The third disk returns |
 
+## Two tests of the store
+
+A model that had not written them read both as they are now.
+
+| Test | Had become | Verdict |
+|---|---|---|
+| `TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad` | Three waves of nine removals | All 27 leave at once again. A stall fails it, but the time limit is for each further departure, and no longer for all. |
+| `TestTheShardOfAHungDiskGoesToASpareOrFollowsLater` | One put that went right was enough | Sound. Four in a row must go right, judged by their holders. It cannot demand all, as another straggler may rightly take the spare. |
+
 ## Testers' cases that no longer run
 
 Eight do not compile, and the last two miss their set-up.

@@ -171,15 +171,56 @@ A `sleep` now runs before the first cut. The assertions are the same; no second 
 
 `TestOneMremapOverTwoMappingsFailsAndLosesNothing` failed once under load, because its `mremap` succeeded, as it would outside Stet. It did not repeat in 60 runs.
 The test took one cut for the start of tracking. By reading, a cut may miss a new mapping, and then counts all of it as written. A first stop that is given up does that, but it was not traced here. The limit of 2 s on the look was a wrong guess, as the test took 1.6 s.
-The programs now cut until `smaps` shows the mapping as tracked. The assertions are the same; no second reader has seen the change.
+The programs now cut until `smaps` shows the mapping as tracked. The assertions are the same.
+
+**Review,** by a model that did not write it, by reading. The wait sets up what the test had assumed, and the test still fails if tracking never begins.
 
 ## An excuse that could not be reached
 
 `TestARestartedWorkerSavesAnImagesActorAgain` failed once at a load of 150. Its restarted worker found the actor taken over, probably as the restart had outlasted the default lease; the log does not have its time.
 The test excuses a restart that it has timed as too slow, but first waited for a checkpoint and another node. Neither can follow a takeover, since the test has deleted the manifest.
-It now reaches that excuse, and so is weaker: a takeover after a restart of over a second is skipped. No second reader has seen the change.
+It then reached that excuse, and so was weaker: a takeover after a restart of over a second was skipped.
+
+**Review,** by a model that did not write it. The excuse was also too narrow. It timed the restart until the worker listened, and a worker opens its lease only after that.
+
+**Fix of the kind.** Sixteen tests of `test/e2e` were run with the worker held for 3 s before each crash, and nine of them for 7 s. Two failed: those of the feed's counts and of outbound rules.
+They, this test and `TestActorsOutliveTheirWorkerTheirStoreAndTheCluster` now use `CrashWorker`, which cordons the other worker meanwhile and demands the same instances. All four pass with the hold of 7 s, under the default lease and with no skip.
+The feed may then have a further `running` record of that instance.
+
+The speed of a restart is left to `TestACrashedWorkerIsBackWithinTheDefaultLease`, which has no cordon. Three restarts must keep the actor, and none may lose it whose new lease was stored within a second.
+Each waits out the 5 s of a lease's first grant, within which the earlier restarts in a row had fallen.
 
 ## A loss that a new leader did not tell of
 
 `TestANewLeaderDatesTheLossOfASuspendedActor` once got a success in place of `aborted`. Rollbacks are dated by the agreed time, which all clusters in that process share and a parallel test puts a day back.
 The tests of that file now run alone, with the same assertions. The cause is inferred, so a fault of the product is not ruled out. No second reader has seen the change.
+
+## A day that every cluster lost
+
+`TestALeaderWhoseClockIsAheadRemovesNoActor` puts the agreed time of its whole process a day back. Pins, the feed and retention go by that too. It now runs alone, and resets it.
+
+## A move that never began to wait
+
+`TestCommandsReachAnActorWhoseMoveWaitsForTheStore` failed once in 30 runs. A run returns before its instance has opened its writer. If the store goes first, the move is rightly refused.
+Waiting for `moving` before the store went only narrowed that: with the opening delayed by 300 ms it still failed, as the only test of its package.
+It now takes a checkpoint, and has its first order again.
+
+## Connections that were not yet full
+
+The program of `test/e2e/stranded_test.go` closed its connections once they had taken nothing for a second. After a stall of their path all its bytes could still leave, and the exit was rightly a success.
+No such failure was seen, but with that wait set to zero two cases of two failed. It now also waits for twenty echoes over that path, and both pass with zero.
+
+## A mounting that a stranger could keep alive
+
+By reading, any new mount namespace on the machine could copy the first mount of `TestEachMountingOfAVolumeHasItsOwnName`. The second would then have had its name. Its mounts now have no path.
+
+## Suspects that were left alone
+
+| Test | Why |
+|---|---|
+| `TestProtocol/together/busy` | Timing picks only the order of use and pause. It passed 60 times with the use swept across the pause. |
+| `TestAVolumeStaysMountedThroughTwoContainers` | Its 300 ms decide whether writes are under way, so a stall can only make it easier. |
+| `TestAPutToAnOverflowingGroupWaitsForASecondZone` | Its sleep only gives a wrong answer time to come. |
+| The two newest tests of a retiring egress node | Their sleeps are least distances, and the node counts silence in its own steps. |
+
+`TestTwoControllersFromBackupsCostNoActorAnything` allows each controller one restart again, and passed 30 runs.
