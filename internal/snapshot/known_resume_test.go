@@ -4,14 +4,14 @@ package snapshot
 
 import "testing"
 
-func TestKnownARestartInACommitLeavesTheFollowerWithoutCuts(t *testing.T) {
+func TestKnownARestartJustAfterACommitLeavesTheFollowerWithoutCuts(t *testing.T) {
 	p := newPair(t)
 	p.write("m", 0, 200, 3)
 	p.spoolCut()
 	u, err := p.Promote(Promotion{})(bg)
 	must(t, err)
-	p.Swap(bg, u, CommitOptions{})
-	if p.spoolCut(); p.restart(p.all) != nil {
+	_, err = p.Commit(bg, u, CommitOptions{})
+	if must(t, err); p.restart(p.all) != nil {
 		t.Error("the next worker cannot run ahead before it has committed")
 	}
 }

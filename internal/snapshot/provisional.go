@@ -145,7 +145,7 @@ func (w *Writer) Spool(ctx context.Context, cut Cut, written func(key string)) (
 }
 
 // Respool offers the newest provisional cut again, once the commit of an earlier one has become its base.
-// Precondition: [Writer.Backlog] says that there is one.
+// Precondition: [Writer.Backlog] says that there is one, and this writer has spooled it.
 func (w *Writer) Respool(ctx context.Context, written func(key string)) (*Offer, error) {
 	w.mu.Lock()
 	cut := w.tip.cut
@@ -158,6 +158,7 @@ func (w *Writer) Respool(ctx context.Context, written func(key string)) (*Offer,
 
 // OfferEarly returns the newest provisional cut as it will be once u is committed, or nil if u leaves none or followers
 // do not know of early offers. It changes nothing of the writer's. It takes turns with Spool and Commit, and may run beside [Writer.Swap].
+// Precondition: that cut is not an earlier worker's.
 func (w *Writer) OfferEarly(ctx context.Context, u *Upload, written func(key string)) (*Offer, error) {
 	w.mu.Lock()
 	from := w.tip

@@ -551,8 +551,82 @@ func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
 			p.deliver(early)
 			p.deliver(offer)
 		}
-		if h, _ := p.all.Heads.Get(bg, "a"); h.Has(u.Kept()) != lands || p.restart(p.all) == nil {
-			t.Fatalf("the head has generation %d, or a writer has resumed on a base that is in doubt", h.Generation)
+		if h, _ := p.all.Heads.Get(bg, "a"); h.Has(u.Kept()) != lands {
+			t.Fatalf("the head has generation %d", h.Generation)
+		}
+		must(t, p.restart(p.all))
+		if left, _ := p.Unfinished(); left == nil || left.ref != u.ref {
+			t.Fatal("a writer has resumed, and does not know that its base is in doubt")
+		}
+		p.takeOver()
+		headHolds(t, p.all, "a", p.now)
+	}
+}
+
+// The swap lands before the restarts or after them, and the last worker dies before it knows, or commits on.
+func TestTheNextWorkerFinishesASwapThatIsInDoubt(t *testing.T) {
+	for seed := range uint64(24) {
+		p, random, fill := newPair(t), rand.New(rand.NewPCG(seed, 2)), uint64(2)
+		lands, dies := seed&1 != 0, seed&2 != 0
+		change := func() {
+			for range 6 {
+				fill++
+				p.write("m", random.Uint64N(512), 1+random.Uint64N(80), fill)
+			}
+			p.edit("m", random.Uint64N(512), 40, 1<<random.UintN(format.PageParts), 1)
+			p.discard("m", random.Uint64N(512), 2)
+		}
+		promote := func() *Upload {
+			for range 2 {
+				change()
+				p.spoolCut()
+			}
+			u, err := p.Promote(Promotion{Hasty: random.IntN(3) == 0})(bg)
+			must(t, err)
+			return u
+		}
+		commit := func(u *Upload, want model) {
+			_, err := p.Commit(bg, u, CommitOptions{})
+			must(t, errors.Join(err, p.shed(bg, nil), p.Sweep(bg), p.all.GC.Sweep(bg, "a")))
+			headHolds(t, p.all, "a", want)
+		}
+		cutOnBothBases := func(u *Upload) {
+			change()
+			offer := p.spoolCut()
+			early, err := p.OfferEarly(bg, u, func(string) {})
+			must(t, err)
+			p.deliver(early)
+			p.deliver(offer)
+		}
+		for range random.IntN(4) { // So that the next also empties packs of its base.
+			commit(promote(), p.now)
+		}
+
+		u, promoted := promote(), p.now.clone()
+		ctx, cancel := context.WithCancel(bg)
+		if !lands {
+			cancel()
+		}
+		p.Swap(ctx, u, CommitOptions{Memo: []byte("memo")})
+		cancel()
+		cutOnBothBases(u)
+		for range 1 + random.IntN(3) {
+			must(t, p.restart(p.all))
+			var memo []byte
+			if u, memo = p.Unfinished(); u == nil || string(memo) != "memo" || !p.MayRunAhead() {
+				t.Fatalf("seed %d: it inherits %v with %q, or may not run ahead", seed, u, memo)
+			}
+			p.Swap(ctx, u, CommitOptions{Memo: memo})
+			must(t, errors.Join(p.Sweep(bg), p.all.GC.Sweep(bg, "a")))
+			for range random.IntN(3) {
+				cutOnBothBases(u)
+			}
+		}
+		if !dies {
+			commit(u, promoted)
+			commit(promote(), p.now)
+			change()
+			p.deliver(p.spoolCut())
 		}
 		p.takeOver()
 		headHolds(t, p.all, "a", p.now)

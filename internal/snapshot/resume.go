@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -16,15 +17,72 @@ import (
 
 // This file lets the next worker carry on a writer that runs ahead, without asking the store.
 
-// A baseCopy is all that such a writer knows from the store. It lies in the spool from the first provisional cut
-// on a base until the next commit begins, so it never describes a base that a swap may have replaced.
+// A baseCopy is all that such a writer knows from the store. A provisional cut leaves it in the spool, and
+// the beginning and the end of a commit take it away. So no swap but the one that it names can have replaced its base.
 type baseCopy struct {
 	// Head is JSON, and Recovery the last after which the base was found in the store.
 	Head     []byte
 	Recovery string
 	Manifest format.Manifest
-	// Layers has those of the base and of the tip that are not in the spool. Later tips on that base read no others.
+	// Layers has those of the base, the tip and the swap that are not in the spool. Later tips on that base read no others.
 	Layers []layerCopy
+	// Swap is nil unless one is under way.
+	Swap *swapCopy
+}
+
+// A pendingSwap is that of a commit which has begun and is not booked.
+type pendingSwap struct {
+	upload *Upload
+	memo   []byte
+}
+
+// A swapCopy is the pendingSwap of a promotion.
+type swapCopy struct {
+	Ref format.Ref
+	// Next is the manifest at Ref, and Promoted that of the provisional cut which it holds.
+	Next, Promoted format.Manifest
+	Changed        uint64
+	Moved          []relocatedCopy
+	Memo           []byte
+	// Pack, if not empty, is in no store yet: the swap itself carries it to PackKey.
+	PackKey string
+	Pack    []byte
+}
+
+type relocatedCopy struct {
+	From, To format.Ref
+	Pages    uint32
+	Codec    format.Codec
+	Live     uint64
+	First    int
+}
+
+func (s *pendingSwap) copy() *swapCopy {
+	u := s.upload
+	c := &swapCopy{
+		Ref: u.ref, Next: u.next.manifest, Promoted: u.promoted.manifest, Changed: u.promoted.changed,
+		Memo: s.memo, PackKey: u.deferred.PackKey, Pack: u.deferred.Pack,
+	}
+	for from, r := range u.moved {
+		c.Moved = append(c.Moved, relocatedCopy{from, r.to.Ref, r.to.Pages, r.to.Codec, r.live, r.first})
+	}
+	return c
+}
+
+// open undoes [pendingSwap.copy], given the generation of Next.
+func (c *swapCopy) open(next *baseline) *pendingSwap {
+	moved, frames := relocation{}, map[format.Ref]*format.Frame{}
+	for _, r := range c.Moved {
+		if frames[r.To] == nil {
+			frames[r.To] = &format.Frame{Ref: r.To, Pages: r.Pages, Codec: r.Codec}
+		}
+		moved[r.From] = &relocated{to: frames[r.To], live: r.Live, first: r.First}
+	}
+	promoted := &tip{baseline: &baseline{manifest: c.Promoted}, changed: c.Changed}
+	return &pendingSwap{memo: c.Memo, upload: &Upload{
+		Stats: Stats{ChangedBytes: c.Changed}, Generation: c.Next.Generation, next: next, ref: c.Ref,
+		deferred: blob.Commit{PackKey: c.PackKey, Pack: c.Pack}, promoted: promoted, moved: moved,
+	}}
 }
 
 type layerCopy struct {
@@ -36,14 +94,19 @@ type layerCopy struct {
 func (w *Writer) copyBase(tip *baseline) error {
 	w.copying.Lock()
 	defer w.copying.Unlock()
-	if w.spool.HasBase() || w.swapping.Load() {
+	swap := w.swapping
+	if w.spool.HasBase() || swap != nil && swap.upload.promoted == nil {
 		return nil
 	}
 	w.mu.Lock()
 	head, base, audited := w.head.Head, w.base, w.audited
 	w.mu.Unlock()
 	c := baseCopy{Recovery: audited.recovery, Manifest: base.manifest}
-	for _, l := range slices.Concat(base.layers, tip.layers) {
+	layers := slices.Concat(base.layers, tip.layers)
+	if swap != nil {
+		c.Swap, layers = swap.copy(), append(layers, swap.upload.next.layers...)
+	}
+	for _, l := range layers {
 		if len(w.spool.Among([]string{l.Ref.Key})) == 0 && c.layer(l.Ref) == nil {
 			c.Layers = append(c.Layers, layerCopy{l.Ref, l.Index.Columns(version.Current)})
 		}
@@ -55,13 +118,33 @@ func (w *Writer) copyBase(tip *baseline) error {
 	return w.spool.KeepBase(c)
 }
 
-// doubtBase takes the spool's baseCopy away, and lets it have no other until the swap that follows has been booked.
-func (w *Writer) doubtBase() {
+// setSwapping notes the commit that is about to be sent, or with nil that it is booked, and takes away the baseCopy that this outdates.
+func (w *Writer) setSwapping(swap *pendingSwap) {
 	w.copying.Lock()
 	defer w.copying.Unlock()
-	if w.swapping.Store(true); w.spool != nil && w.spool.HasBase() {
+	repeated := swap != nil && w.swapping != nil && swap.upload == w.swapping.upload
+	if w.swapping = swap; !repeated && w.spool != nil && w.spool.HasBase() {
 		w.spool.DropBase()
 	}
+}
+
+// Unfinished returns the promotion whose swap an earlier worker has left in doubt, with its [CommitOptions.Memo], or nil.
+// A resumed writer must commit it again before any upload, promotion or audit. Its swap then lands at most once.
+func (w *Writer) Unfinished() (_ *Upload, memo []byte) {
+	w.copying.Lock()
+	defer w.copying.Unlock()
+	if w.swapping == nil {
+		return nil, nil
+	}
+	return w.swapping.upload, w.swapping.memo
+}
+
+// describes reports whether now has the newest generation of copied, which is c's head, or that of c's swap.
+func (c *baseCopy) describes(copied, now heads.Head) bool {
+	awaited := func(generation uint64, base format.Ref) bool {
+		return heads.Provisional{Kept: heads.Kept{Generation: generation}, Base: base, Recovery: c.Recovery}.Awaited(now)
+	}
+	return awaited(copied.NextGeneration(), copied.Latest().Manifest) || c.Swap != nil && awaited(c.Swap.Next.Generation+1, c.Swap.Ref)
 }
 
 func (c *baseCopy) layer(ref format.Ref) *format.StoredLayer {
@@ -94,7 +177,7 @@ var errOtherBase = errors.New("the head has changed since the last provisional c
 
 // ResumeWriter carries on the writer that an earlier worker has left ahead of the store, which it does not ask.
 // The first cut's changes must be against the spool's, and must be spooled before any promotion. Now is the head, if the caller knows it.
-// After an error, [Repo.NewWriter] and [Writer.UseSpool] may still work.
+// See [Writer.Unfinished] too. After an error, [Repo.NewWriter] and [Writer.UseSpool] may still work.
 func (r *Repo) ResumeWriter(ctx context.Context, ring *keyring.Ring, spool *packstore.Spool, now *heads.Head) (*Writer, error) {
 	var c baseCopy
 	var head heads.Head
@@ -105,7 +188,7 @@ func (r *Repo) ResumeWriter(ctx context.Context, ring *keyring.Ring, spool *pack
 	if err != nil {
 		return nil, err
 	}
-	if next := (heads.Provisional{Kept: heads.Kept{Generation: head.NextGeneration()}, Base: head.Latest().Manifest, Recovery: c.Recovery}); now != nil && !next.Awaited(*now) {
+	if now != nil && !c.describes(head, *now) {
 		return nil, errOtherBase
 	}
 	r = r.on(r.Packs.WithRing(ring).WithSpool(spool))
@@ -121,6 +204,13 @@ func (r *Repo) ResumeWriter(ctx context.Context, ring *keyring.Ring, spool *pack
 	head.Ring = ring
 	w := r.writerOn(heads.Tagged{Head: head}, ring, base)
 	w.spool, w.resumed, w.audited, w.zero = spool, true, lossNews{recovery: c.Recovery}, time.Now().Add(-note.Ran)
+	if c.Swap != nil {
+		next, err := c.open(ctx, r.Packs, c.Swap.Next)
+		if err != nil {
+			return nil, err
+		}
+		w.swapping = c.Swap.open(next)
+	}
 	w.tip = &tip{baseline: newest, changed: note.Changed, ages: map[string]int64{}}
 	for _, whole := range note.Packs {
 		w.tip.ages[whole.Key] = 1

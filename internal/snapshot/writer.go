@@ -46,8 +46,8 @@ type Writer struct {
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool
 
-	// swapping says that a commit may have replaced the base. It is set under copying, which is held while the spool is given a copy of that.
-	swapping atomic.Bool
+	// swapping is nil unless a commit may have replaced the base. Copying guards it, and is held while the spool is given a copy of both.
+	swapping *pendingSwap
 	copying  sync.Mutex
 
 	// Only Upload uses the prints.
@@ -155,6 +155,8 @@ type CommitOptions struct {
 	ExitCode *int
 	// Again, if not nil, is called before the swap if the store may have lost something. It stores anew what else the generation needs.
 	Again func(context.Context) error
+	// Memo is kept for the next worker, if that has to finish the commit.
+	Memo []byte
 }
 
 // Commit makes u the actor's newest generation, and returns once that is durable.
@@ -168,7 +170,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 // Swap is the part of Commit that waits for the store, and may run beside Spool if u is a promotion's.
 // The function that it returns does the rest, must be called, and takes turns as Commit does.
 func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func() (heads.Head, error) {
-	w.doubtBase()
+	w.setSwapping(&pendingSwap{u, opts.Memo})
 	m, mine := u.next.manifest, u.Kept()
 	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil
 	w.mu.Lock()
@@ -251,7 +253,7 @@ type swapped struct {
 func (w *Writer) book(u *Upload, s swapped) error {
 	mine, with, cur, audited, lost, err := s.mine, s.with, s.head, s.audited, s.lost, s.err
 	if err == nil || errors.Is(err, heads.ErrNotCommitted) {
-		w.swapping.Store(false)
+		w.setSwapping(nil)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

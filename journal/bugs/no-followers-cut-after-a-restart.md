@@ -24,7 +24,7 @@ A second writer only for the outage was weighed. Its handing over would have had
 
 **Cost.** A hot actor's index is encoded once more for each promotion, outside the pause. After a restart its memory passes through the spool. Other actors pay nothing.
 
-**Left open.** A restart while a swap is in doubt, or before the next cut, finds no copy: `TestKnownARestartInACommitLeavesTheFollowerWithoutCuts`. To resume on the old base alone would void the follower's cut on the new one, and lose more if the swap had landed.
+[A restart while a swap was in doubt](a-restart-in-a-commit-left-the-follower-without-cuts.md) still found no copy.
 
 With the store hung and a lease of 5 s, `inspect` showed the first cut 14 s after each of three restarts. The new worker first waits for the inherited lease, and then to be told of the follower.
 

@@ -146,9 +146,13 @@ type receipt struct {
 	pause     time.Duration
 	hostFiles []fileref.HostFile
 	untried   bool
+	// inherited says that an earlier worker has taken the cut, which therefore has no moment.
+	inherited bool
 }
 
-func (c *cut) receipt() receipt { return receipt{c.moment, c.At, c.Pause, c.HostFiles, c.untried} }
+func (c *cut) receipt() receipt {
+	return receipt{moment: c.moment, at: c.At, pause: c.Pause, hostFiles: c.HostFiles, untried: c.untried}
+}
 
 func (in *saver) commitOptions(r receipt) snapshot.CommitOptions {
 	return snapshot.CommitOptions{Again: func(ctx context.Context) error {
@@ -174,8 +178,10 @@ func (in *saver) bookCommit(upload *snapshot.Upload, r receipt, head heads.Head,
 	}
 	in.lead.delivery.Load().stop() // Its cut builds on the generation before.
 	in.lead.failure = ""
-	in.lead.inherited.Store(false)
-	in.watermark.commit(r.moment)
+	if !r.inherited {
+		in.lead.inherited.Store(false)
+		in.watermark.commit(r.moment)
+	}
 	_, ahead := in.writer.Load().Backlog()
 	in.updateStatus(func(s *Status) {
 		if !ahead {

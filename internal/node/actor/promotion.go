@@ -170,7 +170,9 @@ func (in *saver) finishPromotionWhile(ctx context.Context, meanwhile func(answer
 	if errors.Is(p.err, heads.ErrFenced) {
 		in.cancel(p.err)
 	} else if p.err == nil {
-		in.offerEarly(p.upload)
+		if !p.inherited {
+			in.offerEarly(p.upload)
+		}
 		result = in.swapPromotion(p, meanwhile)
 	}
 	if result.err == nil {
@@ -190,7 +192,7 @@ func (in *saver) finishPromotionWhile(ctx context.Context, meanwhile func(answer
 // swapPromotion commits a promotion that has been uploaded.
 func (in *saver) swapPromotion(p *promotion, meanwhile func(answered <-chan struct{})) saved {
 	opts := in.commitOptions(p.receipt)
-	opts.Name, opts.Hold = p.name, in.held()
+	opts.Name, opts.Hold, opts.Memo = p.name, in.held(), p.memo()
 	var book func() (heads.Head, error)
 	answered := make(chan struct{})
 	go func() {
@@ -231,7 +233,7 @@ func (in *saver) commitPromotion() {
 	if in.finishPromotionWhile(in.ctx, in.cutUntil) != nil || writer.Head().Generation == before || !in.mayRunAhead() {
 		return
 	}
-	if _, ahead := writer.Backlog(); !ahead {
+	if _, ahead := writer.Backlog(); !ahead || in.lead.newest.at.IsZero() {
 		return
 	}
 	d := in.newDelivery(in.lead.newest.hostFiles)

@@ -2,13 +2,17 @@ package actor
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -40,7 +44,7 @@ func (in *saver) resumeAhead(head *heads.Head) bool {
 		ctx, cancel := context.WithTimeout(in.ctx, resumePatience)
 		defer cancel()
 		writer, err := in.host.repo.WithCache(in.cache()).ResumeWriter(ctx, in.record.Ring, packstore.NewSpool(in.path(spoolDir)), head)
-		if err != nil || writer.Head().Generation != in.recalled {
+		if err != nil || !in.recalls(writer) {
 			if !errors.Is(err, fs.ErrNotExist) {
 				slog.Info("an actor's follower gets no cut before its next commit", "actor", in.record.Spec.Name, "reason", err)
 			}
@@ -54,6 +58,42 @@ func (in *saver) resumeAhead(head *heads.Head) bool {
 		in.saveWith(writer)
 	})
 	return in.writer.Load() != nil
+}
+
+// recalls reports whether the last commit that an earlier worker has noted is one that a resumed writer knows.
+func (in *saver) recalls(writer *snapshot.Writer) bool {
+	u, _ := writer.Unfinished()
+	return writer.Head().Generation == in.recalled || u != nil && u.Generation == in.recalled
+}
+
+// A promotionMemo is what the next worker needs to commit a promotion, besides its upload.
+type promotionMemo struct {
+	Name      string
+	Pause     time.Duration
+	HostFiles []fileref.HostFile
+}
+
+func (p *promotion) memo() []byte {
+	memo, _ := json.Marshal(promotionMemo{p.name, p.pause, p.hostFiles}) // It is of plain fields.
+	return memo
+}
+
+// commitInherited repeats the swap that an earlier worker has left in doubt, if any. It is the first work of the instance's goroutine.
+func (in *saver) commitInherited() {
+	upload, data := in.writer.Load().Unfinished()
+	if upload == nil {
+		return
+	}
+	var memo promotionMemo
+	if err := json.Unmarshal(data, &memo); err != nil {
+		in.cancel(fmt.Errorf("finish the last worker's commit: %w", err))
+		return
+	}
+	r := receipt{at: upload.Kept().CutAt, pause: memo.Pause, hostFiles: memo.HostFiles, inherited: true}
+	in.lead.promotion = &promotion{receipt: r, name: memo.Name, began: time.Now(), upload: upload, done: make(chan struct{})}
+	close(in.lead.promotion.done)
+	in.client().Inherit()
+	in.commitPromotion()
 }
 
 // noteStoredFiles tells the next worker which host files the store has. It runs on the instance's goroutine.

@@ -65,6 +65,7 @@ func (in *saver) saveWith(writer *snapshot.Writer) {
 // run is the instance's goroutine. It returns when the instance should end.
 func (in *saver) run() {
 	in.beginSaving()
+	in.commitInherited()
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
 		select {

@@ -21,6 +21,8 @@ type lead struct {
 	promoting  bool
 	// free says that this promotion is for a move, or the first, and so outside the budget.
 	free bool
+	// inherited says that it is an earlier worker's, and so not this one's first.
+	inherited bool
 	// slow says that the store took longer than followerAim over its last large generation.
 	slow bool
 	// unstored is what a promotion would cost, and promised what the one under way has paid, at promoted.
@@ -34,6 +36,9 @@ func (p *Plan) Followed(a *Actor, followed bool) { a.followed = followed }
 // Delivering counts the sendings of an actor's provisional cuts that begin or, with a negative number, end. No further one is taken meanwhile.
 func (p *Plan) Delivering(a *Actor, change int) { a.delivering += change }
 
+// Inherit begins a [Promote] job that only finishes an earlier worker's.
+func (p *Plan) Inherit(a *Actor) { a.promoting, a.free, a.inherited = true, true, true }
+
 // Promoted says how a [Promote] job has ended. What a failed one has paid is spent, so that it is not repeated at the link's speed.
 func (p *Plan) Promoted(now time.Time, a *Actor, o Outcome) {
 	if o.Failed {
@@ -42,10 +47,10 @@ func (p *Plan) Promoted(now time.Time, a *Actor, o Outcome) {
 		a.credit += a.promised
 		p.budget.charge(&a.account, o.cost())
 	}
-	if o.Committed {
+	if o.Committed && !a.inherited {
 		a.slow, a.first = now.Sub(a.promoted) > followerAim, false
 	}
-	a.promoting, a.free, a.promised = false, false, 0
+	a.promoting, a.free, a.inherited, a.promised = false, false, false, 0
 	a.lag(o)
 }
 

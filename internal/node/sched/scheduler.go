@@ -93,6 +93,9 @@ func (c *Client) MayWait() bool {
 	return c.s.plan.MayWait(c.a)
 }
 
+// Inherit is [Plan.Inherit].
+func (c *Client) Inherit() { c.s.update(func(time.Time) { c.s.plan.Inherit(c.a) }) }
+
 // Hurry is [Plan.Hurry].
 func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, c.a) }) }
 
