@@ -88,6 +88,7 @@ type Volume struct {
 	blocks       *blockFile
 	shared       *os.File // has the counter and the overflow, or is nil
 	errors       *os.File // the file system's count of them
+	process      *os.File // a pidfd of the server
 	server       *wire
 	supplier     *supplier
 	changes      *counter
@@ -262,18 +263,19 @@ func (v *Volume) attach(st state) (err error) {
 	if v.server, err = dial(v.dir, socketFile); err != nil {
 		return explain(v.dir, err)
 	}
-	var rootErr, blocksErr, errorsErr error
+	var rootErr, blocksErr, errorsErr, processErr error
+	v.process, processErr = v.watchServer()
+	v.Continue()
 	v.root, rootErr = os.Open(v.Path())
 	v.blocks, blocksErr = openBlockFile(filepath.Join(v.dir, blocksFile), os.O_RDONLY)
 	v.errors, errorsErr = os.Open(fmt.Sprintf("/sys/fs/ext4/loop%d/errors_count", st.Loop))
-	process, processErr := v.watchServer()
 	release := func() {
 		v.server.Close()
 		v.root.Close()
 		v.blocks.file.Close()
 		v.errors.Close()
 		v.shared.Close()
-		process.Close()
+		v.process.Close()
 	}
 	if err := errors.Join(rootErr, blocksErr, errorsErr, processErr, v.ext4Errors(), v.limitDirty(0), v.unlinked.load(v.dir, st.Loop), v.greet()); err != nil {
 		release()
@@ -309,6 +311,13 @@ func (v *Volume) watchServer() (*os.File, error) {
 		}()
 	}
 	return process, err
+}
+
+// Continue lets the block server go on, in case a signal has stopped it. One that runs does not notice.
+func (v *Volume) Continue() {
+	if conn, err := v.process.SyscallConn(); err == nil { // Each of these fails only as the volume does.
+		_ = conn.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGCONT, nil, 0) })
+	}
 }
 
 // greet checks that the server answers, which one that is dying or stopped does not, and maps its counter.

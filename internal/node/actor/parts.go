@@ -254,6 +254,7 @@ func (in *parts) watchParts() {
 		select {
 		case <-in.ctx.Done():
 		case <-time.After(time.Second):
+			in.volume.Continue()
 			_ = in.checkKills() // It has then ended the instance.
 		case <-in.sandbox.Done():
 			in.cancel(errors.New("the sandbox was killed"))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -133,7 +134,8 @@ func askCopier(path string, request receipt, file *os.File, fd int, begin func()
 	if err != nil {
 		return request, err
 	}
-	request.Errno = uint32(unix.EAGAIN) // One that is never served has done nothing, and may be made again.
+	defer copier.Hasten(conn, timers.Never)() // It may rightly wait for an actor's page, and its death would leave every write in doubt.
+	request.Errno = uint32(unix.EAGAIN)       // One that is never served has done nothing, and may be made again.
 	if err = errors.Join(flock(lock, unix.LOCK_EX), request.put(lock)); err == nil {
 		begin()
 		err = helper.SendFDs(conn, int(lock.Fd()), int(file.Fd()), fd)

@@ -37,9 +37,14 @@ func (c *Cluster) kill(node, program string) error {
 
 // KillProgram kills a node's processes that run a program.
 func KillProgram(node local.NodeInfo, program string) error {
+	return SignalProgram(node, program, unix.SIGKILL)
+}
+
+// SignalProgram sends those processes a signal.
+func SignalProgram(node local.NodeInfo, program string, sig unix.Signal) error {
 	pids, err := findProgram(node, program)
 	for _, pid := range pids {
-		if failed := unix.Kill(pid, unix.SIGKILL); !errors.Is(failed, unix.ESRCH) {
+		if failed := unix.Kill(pid, sig); !errors.Is(failed, unix.ESRCH) {
 			err = errors.Join(err, failed)
 		}
 	}
