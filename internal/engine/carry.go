@@ -46,7 +46,7 @@ func (k *capture) spillOutput(to *stage.Stage) (spaces []string, _ error) {
 func (t *Tree) receiveConnections(ctx context.Context, saved *sockets.State, src page.Source) error {
 	network := t.files.Network()
 	if t.continued && saved != nil {
-		if t.Strand(saved.Stranded...); network.Arrive == nil && saved.RelayNote != nil {
+		if t.Strand(saved.StrandedBy(network.Arrive)...); network.Arrive == nil && saved.RelayNote != nil {
 			network.Arrivals = make(chan []sockets.End, 1)
 			network.Arrivals <- []sockets.End{{FD: -1, Note: saved.RelayNote}}
 		}

@@ -20,7 +20,7 @@ const (
 	longestStep = 256 << 20
 )
 
-var errNoRoom = fmt.Errorf("%w: its tenant's unread bytes take too much of a node's memory", ErrReset)
+var errNoRoom = fmt.Errorf("%w: its tenant's unread bytes take too much of a node's memory", ErrDropped)
 
 // A ledger knows what a node's streams hold in its heap, and resets those of a tenant that has more than its room.
 type ledger struct {

@@ -39,6 +39,8 @@ type End interface {
 var (
 	// ErrReset means that the stream has been cut off for good.
 	ErrReset = errors.New("the connection was reset")
+	// ErrDropped is an ErrReset that a node has chosen, and neither end of the connection.
+	ErrDropped = fmt.Errorf("%w by a node that carried it", ErrReset)
 	// ErrPaused means that one side has stopped, and expects the stream to carry on later.
 	ErrPaused = errors.New("the connection is paused")
 )
@@ -83,6 +85,10 @@ const (
 	flagRetain
 	flagDurable
 	flagAnchors
+	// flagHolds, on a frame with bytes, is [Answers.Holds].
+	flagHolds
+	// flagDropped makes a reset an ErrDropped.
+	flagDropped
 )
 
 var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byte) }}
@@ -119,6 +125,7 @@ func (s *session) run(ctx context.Context) error {
 	s.out = cork.Writer(conn)
 	s.covering, _ = end.(covering)
 	s.backlog, _ = ctx.Value(backlogKey{}).(backlog)
+	s.answers, _ = ctx.Value(answersKey{}).(Answers)
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
 	s.mu.Unlock()
@@ -174,6 +181,7 @@ type session struct {
 	conn    net.Conn
 	out     io.Writer
 	silence time.Duration
+	answers Answers
 	// acks wakes send, arrivals deliver, and caughtUp receive.
 	acks, arrivals, caughtUp chan struct{}
 	ackTimer                 *time.Timer
@@ -271,6 +279,12 @@ func (s *session) write(kind byte, offset uint64, buffer []byte) error {
 	}
 	if finished {
 		buffer[1] |= flagFinished
+	}
+	if len(buffer) > headerSize && s.answers.Holds != nil && s.answers.Holds() {
+		buffer[1] |= flagHolds
+	}
+	if kind == kindReset && errors.Is(context.Cause(s.ctx), ErrDropped) {
+		buffer[1] |= flagDropped
 	}
 	binary.BigEndian.PutUint64(buffer[2:], offset)
 	binary.BigEndian.PutUint64(buffer[10:], delivered)
@@ -430,12 +444,17 @@ func (s *session) hear(r io.Reader, p []byte) error {
 
 func (s *session) heed(header, data []byte) error {
 	kind, offset, acked := header[0], binary.BigEndian.Uint64(header[2:]), binary.BigEndian.Uint64(header[10:])
-	if s.peerReset = kind == kindReset; s.peerReset {
+	if s.peerReset = kind == kindReset; s.peerReset && header[1]&flagDropped != 0 {
+		return ErrDropped
+	} else if s.peerReset {
 		return ErrReset
 	}
 	s.heedFlags(header[1])
 	if err := s.end.Discard(acked); err != nil {
 		return fmt.Errorf("%w: %w", ErrReset, err)
+	}
+	if len(data) > 0 && header[1]&flagHolds == 0 && s.answers.Answered != nil {
+		s.answers.Answered(acked)
 	}
 	if kind == kindCover && s.covers {
 		s.covering.cover(offset)

@@ -37,8 +37,8 @@ type Arrival struct {
 type Carry struct {
 	// Relayed holds the worker's sockets. Nothing may use them during the cut.
 	Relayed []End
-	// Note describes a direct connection.
-	Note func(remote netip.AddrPort) []byte
+	// Note describes a direct connection, whose far end has yet to acknowledge so many bytes.
+	Note func(remote netip.AddrPort, unsent int) []byte
 	// Direct is set by a cut that succeeds. The caller must close its descriptors.
 	Direct []End
 }
@@ -90,7 +90,8 @@ func (c *capture) takeDirect() error {
 		if err != nil {
 			return fmt.Errorf("keep the connection to %v: %w", t.Remote, err)
 		}
-		t.Note = c.carry.Note(t.Remote)
+		unsent, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // It fails only for a listener.
+		t.Note = c.carry.Note(t.Remote, unsent)
 		c.carry.Direct = append(c.carry.Direct, End{FD: fd, Note: t.Note})
 	}
 	return nil

@@ -99,8 +99,8 @@ func (c *capture) saveStreams() error {
 			continue
 		}
 		failure = cmp.Or(failure, c.saveStream(s, read[at]))
-		if taken[at] = len(c.state.Relayed) > before; s.Client && s.Owed && held[at] == nil && !taken[at] {
-			c.state.Stranded = addStranded(c.state.Stranded, s.Remote)
+		if taken[at] = len(c.state.Relayed) > before; s.Client && s.Owed && held[at] == nil {
+			c.state.owe(Owed{Remote: s.Remote, Relayed: taken[at], Carried: c.carry != nil && len(c.carry.Relayed) > 0})
 		}
 	}
 	if failure != nil {

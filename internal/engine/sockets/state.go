@@ -52,6 +52,8 @@ type State struct {
 	Spilled []*TCP `cbor:",omitempty"`
 	// Stranded has the far ends of bytes that are stranded, or would be if the actor had to go on from this cut.
 	Stranded []netip.AddrPort `cbor:",omitempty"`
+	// Owed has those of bytes that only some restores from this cut would strand.
+	Owed []Owed `cbor:",omitempty"`
 	// Nested has all but the Unix sockets of each network namespace that a program has made.
 	Nested map[nest.ID]*State `cbor:",omitempty"`
 

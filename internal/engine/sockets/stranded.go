@@ -53,6 +53,32 @@ func addStranded(all []netip.AddrPort, more ...netip.AddrPort) []netip.AddrPort 
 	return all
 }
 
+// Owed is the far end of a closed connection whose last bytes a cut holds.
+type Owed struct {
+	Remote netip.AddrPort
+	// Relayed says that an [Arrival] for a failover brings them, and Carried that any other does.
+	Relayed, Carried bool `cbor:",omitempty"`
+}
+
+func (s *State) owe(o Owed) {
+	if !o.Relayed && !o.Carried {
+		s.Stranded = addStranded(s.Stranded, o.Remote)
+	} else if !slices.Contains(s.Owed, o) {
+		s.Owed = append(s.Owed, o)
+	}
+}
+
+// StrandedBy returns the far ends of the bytes that are stranded after a restore with that arrival, which may be nil.
+func (s *State) StrandedBy(a *Arrival) []netip.AddrPort {
+	all := slices.Clone(s.Stranded)
+	for _, o := range s.Owed {
+		if a == nil || a.Failover && !o.Relayed || !a.Failover && !o.Carried {
+			all = addStranded(all, o.Remote)
+		}
+	}
+	return all
+}
+
 // A census has how many TCP sockets of each family are listening or connected in an actor's namespace, closed ones included.
 type census map[int]int
 

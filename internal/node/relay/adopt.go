@@ -39,7 +39,7 @@ func (s *Set) awaitsVerdict(c *conn) bool {
 // judgedLocked lets a connection run, under the next worker too.
 func (s *Set) judgedLocked(c *conn) {
 	c.Vouched = nil
-	c.holder.update(c.key, c.encode())
+	c.holder.update(c.key, c.recordLocked().encode())
 }
 
 // unjudged returns the claims that await a verdict, by egress node and stream.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -54,6 +55,9 @@ type record struct {
 	// Kept and Delivered were the stream's offsets when the socket's counters were At.
 	Kept, Delivered uint64
 	At              counters
+	// Answered is how much of an outbound stream the far end had when it last spoke, or less. It is below zero
+	// if a direct connection had unsent bytes at its first move, and nil if an earlier release has made the record.
+	Answered *int64 `cbor:",omitzero"`
 	// Base is where the actor's socket began in the stream. It is nil if an earlier release has made that.
 	Base *offsets `cbor:",omitzero"`
 	// Vouched is set until the verdict after a failover. It is how far the instance that was last heard had written at its cut.
@@ -121,6 +125,9 @@ type conn struct {
 	mayReturn func(ctx context.Context, hungUp bool) bool
 	// passedOver, unless nil, is when its gateway first opened another stream during the present wait.
 	passedOver atomic.Pointer[time.Time]
+	// answered is the present value of Answered, and answering says that the holder is about to be told it.
+	answered  atomic.Int64
+	answering atomic.Bool
 	// doomed says that its verdict lets no more output leave.
 	doomed atomic.Bool
 	// waiting says that it has no session.
@@ -175,7 +182,9 @@ func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn,
 	if s.facesActor = r.Role != forwarded; !r.At.over {
 		s.origin = new(r.At.Taken - r.Kept)
 	}
-	return &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}, nil
+	c := &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}
+	c.answered.Store(*cmp.Or(r.Answered, new(int64(r.Kept+taken))))
+	return c, nil
 }
 
 // close lets go of the connection, with a reset unless it has ended in good order.
@@ -203,6 +212,9 @@ type dialer func(ctx context.Context, last error) (net.Conn, error)
 // start serves the connection until it ends or is stopped, and then calls done with the reason.
 // Dial is nil if it is the peer that calls.
 func (c *conn) start(ctx context.Context, wait time.Duration, dial dialer, done func(error)) {
+	if c.Role == forwarded {
+		ctx = tunnel.WithAnswers(ctx, tunnel.Answers{Holds: c.socket.holds})
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	stopped := make(chan struct{})
 	c.stop, c.stopped = stop, stopped

@@ -82,11 +82,11 @@ func (s *Set) Streams(has func(local, remote netip.AddrPort) bool) (streams []so
 	return append(streams, unsaved(owed)...)
 }
 
-// owing returns the connections that the program has closed, and whose bytes would be missed. A set that is paused has none, as the cut carries all.
+// owing returns the connections that the program has closed, and whose bytes would be missed.
 func (s *Set) owing(has func(local, remote netip.AddrPort) bool) map[*conn]bool {
-	owed, running := map[*conn]bool{}, s.isRunning()
+	owed := map[*conn]bool{}
 	for _, c := range s.list() {
-		if running && !has(c.atActor[0], c.atActor[1]) && c.owed() {
+		if !has(c.atActor[0], c.atActor[1]) && c.owed() {
 			owed[c] = true
 		}
 	}
@@ -147,7 +147,7 @@ type noting struct{ moment, read, written uint64 }
 
 func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	k.set.mu.Lock()
-	r := c.record
+	r := c.recordLocked()
 	if r.Vouched != nil && c.held != nil { // This cut vouches for no more, even if the verdict comes before its moment has ended.
 		c.held.earliest.Store(k.moment + 1)
 	}

@@ -25,10 +25,11 @@ func (s *Set) Owes() bool {
 // owed reports whether bytes that a far end would miss are in the socket, or may be in its forwarder's.
 func (c *conn) owed() bool {
 	kept, _ := c.socket.Offsets()
+	arrived := int64(kept)
 	if c.socket.owes() {
-		kept = c.socket.keptAtInput.Load()
+		arrived = min(arrived, c.answered.Load())
 	}
-	return c.Role == outbound && c.socket.received() > kept+sockets.Goodbye
+	return c.Role == outbound && int64(c.socket.received()) > arrived+sockets.Goodbye
 }
 
 // strand tells the actor of a connection that a fault is about to end, if that loses bytes and the program has closed it.

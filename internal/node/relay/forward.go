@@ -48,7 +48,7 @@ type Forwarded struct {
 type reason string
 
 func (r reason) Error() string        { return string(r) }
-func (r reason) Is(target error) bool { return target == tunnel.ErrReset }
+func (r reason) Is(target error) bool { return errors.Is(tunnel.ErrDropped, target) }
 
 const (
 	errDeadline reason = "it was still open at the drain's deadline"

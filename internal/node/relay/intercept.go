@@ -128,7 +128,7 @@ func (s *Set) join(a *network.Attempt, stream string, transport net.Conn) {
 	defer s.handshakes.Delete(ends)
 	c, err := s.accept(a, record{
 		Role: outbound, Stream: stream, Actor: s.id, Epoch: s.epoch, Remote: a.To, Port: a.From,
-		Forwarder: transport.RemoteAddr().String(), Egress: true, Base: &offsets{},
+		Forwarder: transport.RemoteAddr().String(), Egress: true, Base: &offsets{}, Answered: new(int64),
 	})
 	if err != nil {
 		tunnel.Refuse(transport)

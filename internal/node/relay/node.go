@@ -166,6 +166,9 @@ func (n *Node) Close() {
 	n.mu.Unlock()
 	for _, s := range sets {
 		s.pause()
+		for _, c := range s.list() {
+			s.holdAnswer(c)
+		}
 	}
 	n.watching.Wait()
 	n.egress.transport.CloseIdleConnections()

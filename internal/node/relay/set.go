@@ -129,16 +129,23 @@ func (s *Set) arrive(e sockets.End) {
 		return
 	}
 	r, err := decode(e.Note)
-	if err != nil || r.Actor != s.id || r.Epoch != s.epoch && r.Vouched == nil { // The cut was for another instance.
+	if err != nil || r.Actor != s.id {
 		_ = sockets.Reset(e.FD) // One that has ended needs no reset.
 		unix.Close(e.FD)
 		return
 	}
+	stale := r.Epoch != s.epoch && r.Vouched == nil // The cut was for another instance.
 	r.Epoch, r.Base = s.epoch, &offsets{Input: r.Delivered - e.Unread, Output: r.Kept}
 	r.Opened = tunnel.Instant{}
 	c, err := s.node.newConn(r, e.FD)
 	if err != nil {
 		slog.Error("a connection is lost in a restore", "actor", s.id, "error", err)
+		return
+	}
+	if stale {
+		c.locate()
+		s.strand(c)
+		c.close(false)
 		return
 	}
 	if s.addLocked(c); c.held != nil { // The generation that has brought those is committed before any can pass.
@@ -162,8 +169,8 @@ func (s *Set) addLocked(c *conn) {
 		}
 	}
 	mode := tunnel.Plain
-	if c.atActor = c.socket.atPeer(); c.Egress {
-		mode, c.atActor = tunnel.Retained, [2]netip.AddrPort{netip.AddrPortFrom(network.Address, c.Port), c.Remote}
+	if c.locate(); c.Egress {
+		mode = tunnel.Retained
 	}
 	if c.Base == nil || c.Role == outbound && !c.Egress {
 		return
@@ -177,6 +184,13 @@ func (s *Set) addLocked(c *conn) {
 	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)
 	c.end = c.covered
 	s.following.Do(func() { go s.followCommits() })
+}
+
+// locate sets atActor.
+func (c *conn) locate() {
+	if c.atActor = c.socket.atPeer(); c.Egress {
+		c.atActor = [2]netip.AddrPort{netip.AddrPortFrom(network.Address, c.Port), c.Remote}
+	}
 }
 
 func (s *Set) widen(c *conn) {
@@ -236,7 +250,9 @@ func (s *Set) Start() {
 
 func (s *Set) startLocked(c *conn, wait time.Duration) {
 	var dial dialer
+	lasting := s.ctx
 	if c.Role == outbound {
+		lasting = tunnel.WithAnswers(lasting, tunnel.Answers{Answered: func(offset uint64) { s.noteAnswer(c, offset) }})
 		dial = func(ctx context.Context, last error) (net.Conn, error) {
 			transport, err := s.callForwarder(ctx, c, last)
 			// A far end's own reset comes within a session.
@@ -246,11 +262,11 @@ func (s *Set) startLocked(c *conn, wait time.Duration) {
 			return transport, err
 		}
 	}
-	c.start(s.ctx, wait, dial, func(err error) {
+	c.start(lasting, wait, dial, func(err error) {
 		if errors.Is(err, tunnel.ErrPaused) && !c.socket.isBroken() {
 			return
 		}
-		if c.doomed.Load() && s.ctx.Err() == nil {
+		if (c.doomed.Load() || errors.Is(err, tunnel.ErrDropped)) && s.ctx.Err() == nil {
 			s.strand(c)
 		}
 		if errors.Is(err, errAbandoned) && c.Role == outbound {
@@ -352,9 +368,10 @@ func (s *Set) pause() {
 func (s *Set) Depart() *sockets.Carry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.carry = &sockets.Carry{Note: func(remote netip.AddrPort) []byte {
+	s.carry = &sockets.Carry{Note: func(remote netip.AddrPort, unsent int) []byte {
 		return record{
 			Role: outbound, Stream: rand.Text(), Actor: s.id, Epoch: s.epoch + 1, Remote: remote, Forwarder: s.node.config.Address,
+			Answered: new(-int64(unsent)),
 		}.encode()
 	}}
 	return s.carry
@@ -373,7 +390,7 @@ func (s *Set) Pack() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
-		r := c.record
+		r := c.recordLocked()
 		r.Epoch, r.At = s.epoch+1, counters{}
 		r.Kept, r.Delivered = c.socket.Offsets()
 		_ = c.socket.control(func(fd int) error { // It stays open until the set starts or ends.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/netip"
 	"os"
 	"sync"
@@ -29,8 +30,8 @@ type socket struct {
 	raw       syscall.RawConn
 	delivered atomic.Uint64
 	flushed   atomic.Bool
-	// keptAtInput is how much the peer of the stream had taken when its last bytes came, or when the socket was taken over.
-	keptAtInput atomic.Uint64
+	// passed is how much had been delivered when holds last found none of that waiting.
+	passed atomic.Uint64
 	// active is when bytes last passed, by fence.Now.
 	active atomic.Int64
 	// origin is what the kernel had counted as received at the stream's offset 0. It is nil if the connection was over before that was read.
@@ -56,7 +57,7 @@ func newSocket(fd int, kept, delivered uint64) (*socket, error) {
 		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1))
 	s := &socket{file: os.NewFile(uintptr(fd), "socket"), kept: kept}
 	s.delivered.Store(delivered)
-	s.keptAtInput.Store(kept)
+	s.passed.Store(math.MaxUint64)
 	s.active.Store(int64(fence.Now()))
 	if err == nil {
 		s.raw, err = s.file.SyscallConn()
@@ -269,7 +270,6 @@ func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
 			}
 			p = p[n:]
 			s.delivered.Add(uint64(n))
-			s.keptAtInput.Store(s.kept)
 			s.active.Store(int64(fence.Now()))
 		}
 		return true
