@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -151,7 +150,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	cut.At, cut.Pause = at, c.longest
-	k.rest.awake = k.rest.awake || !slices.Equal(k.Descriptors.Sockets.Stranded, c.Stranded()) // The next cut may find that those bytes have left.
+	k.rest.awake = k.rest.awake || c.foundUnsent(k.Descriptors.Sockets) // The next cut may find that those bytes have left.
 	c.mayRest(&k.rest, at, k.Tasks)
 	return cut, nil
 }

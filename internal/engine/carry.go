@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,17 @@ func (t *Tree) Strand(remotes ...netip.AddrPort) {
 // Stranded returns the far ends of those.
 func (t *Tree) Stranded() []netip.AddrPort { return t.files.Network().Stranded.List() }
 
+// Behind returns the bytes that earlier instances have left [sockets.Behind].
+func (t *Tree) Behind() []sockets.Behind { return t.files.Network().Stranded.Behind() }
+
+// SetBehind replaces them, for this and all later instances.
+func (t *Tree) SetBehind(all []sockets.Behind) { t.files.Network().Stranded.SetBehind(all) }
+
+// foundUnsent reports whether a cut has found more such bytes than the tree knows of.
+func (t *Tree) foundUnsent(cut *sockets.State) bool {
+	return !slices.Equal(cut.Stranded, t.Stranded()) || len(cut.Owed) > 0 || len(cut.Behind) > len(t.Behind())
+}
+
 // Continue tells the Restore that follows that the actor's own life goes on. So it answers for what its cut has stranded,
 // and the relay's note arrives even if no connection does.
 func (t *Tree) Continue() { t.continued = true }
@@ -46,6 +58,7 @@ func (k *capture) spillOutput(to *stage.Stage) (spaces []string, _ error) {
 func (t *Tree) receiveConnections(ctx context.Context, saved *sockets.State, src page.Source) error {
 	network := t.files.Network()
 	if t.continued && saved != nil {
+		t.SetBehind(saved.Behind)
 		if t.Strand(saved.StrandedBy(network.Arrive)...); network.Arrive == nil && saved.RelayNote != nil {
 			network.Arrivals = make(chan []sockets.End, 1)
 			network.Arrivals <- []sockets.End{{FD: -1, Note: saved.RelayNote}}

@@ -23,9 +23,7 @@ It also killed the worker and the egress node together. I had excused a restored
 
 **Cost.** Each pause reads `sockstat`. If that counts a socket which nobody holds, the pause also walks the host's TCP table, which took `ss` about 3 ms for each family.
 
-**Left.** A direct socket that was closed before a move stays on the old worker, whose death the actor never hears of: `TestKnownLastBytesThatAMoveLeftBehindAreLostUnnoticed`. No fix was built. Naming it in the move's cut would fail jobs whose bytes all arrive, so the new worker would have to follow it at the old one.
-
-The tester also suspended a durable actor after a forced drain. That cut carries the connections, so it names none, and the resumption drops them: `TestKnownASuspensionAfterAForcedDrainLosesLastBytesUnnoticed`. No fix was built. A restore that drops a carried socket with bytes and no peer should name it.
+**Left,** and fixed since: [bytes that a handover leaves behind](a-handover-leaves-last-bytes-behind.md), and [a suspension after a forced drain](a-resumption-drops-saved-last-bytes.md).
 
 ## A restart in the second flush
 

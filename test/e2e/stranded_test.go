@@ -47,13 +47,17 @@ func acceptAll(t *testing.T, l net.Listener, count int) (all []net.Conn) {
 	return all
 }
 
-func expectExit(t *testing.T, c *localtest.Cluster, name string, want int) {
-	t.Helper()
+func exitCode(c *localtest.Cluster, name string) int {
 	c.Await(name, func(a localtest.Actor) bool {
 		_, _ = c.Try("exec", name, "--", "touch", "go") // The program may exit first.
 		return a.State == "exited"
 	})
-	if got := *c.Inspect(name).ExitCode; got != want {
+	return *c.Inspect(name).ExitCode
+}
+
+func expectExit(t *testing.T, c *localtest.Cluster, name string, want int) {
+	t.Helper()
+	if got := exitCode(c, name); got != want {
 		t.Errorf("%s has exited with %d, want %d: %s", name, got, want, c.Run("events", name))
 	}
 }

@@ -62,6 +62,9 @@ const SeenExpiries Version = 6
 // Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
 const Trials Version = 6
 
+// Receipts is the first version whose store lets a worker tell what has become of the bytes that an actor has left behind.
+const Receipts Version = 6
+
 // Feeds is the first version whose leaders keep feeds.
 const Feeds Version = 5
 

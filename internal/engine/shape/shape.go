@@ -116,7 +116,7 @@ var readings = map[string]reading{
 	"Size": bySize,
 	"Regs": ignored, "Extended": ignored, "Past": ignored, "Recent": ignored, "Layout": ignored, "Actions": ignored,
 	"Mask": ignored, "Atime": ignored, "Mtime": ignored, "Times": ignored, "ClearTid": ignored, "RobustList": ignored,
-	"Spilled": ignored, "Stranded": ignored, "Owed": ignored,
+	"Spilled": ignored, "Stranded": ignored, "Owed": ignored, "Behind": ignored,
 }
 
 type field struct {

@@ -91,7 +91,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		carry.Close() // those of an attempt that failed later on
 	}
 	var counts census
-	if t.Relay != nil && carry == nil {
+	if t.Relay != nil && (carry == nil || carry.Receipt != "") {
 		var err error
 		if counts, err = takeCensus(sb); err != nil {
 			return nil, err
@@ -100,7 +100,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	relays := len(counts) > 0 || t.Relay != nil && !t.Relay.Empty() // Sockets that it has closed may have bytes to save.
 	if len(socks) == 0 && !relays && (carry == nil || len(carry.Relayed) == 0) {
 		t.failingSince = time.Time{}
-		return &State{Stranded: t.Stranded.List()}, nil
+		return new(t.Stranded.state()), nil
 	}
 	if t.fresh == nil {
 		t.fresh = map[kind][][]byte{}
@@ -108,7 +108,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	c := &capture{
 		Tracker: t, sb: sb, procs: procs, files: files, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
 		nsPids: map[pidns.HostPID]pidns.ActorPID{}, holders: map[uint64]pidns.ActorPID{}, inFlight: map[uint64]int{},
-		dumps: map[kind][]inetEntry{}, census: counts, state: State{Stranded: t.Stranded.List()},
+		dumps: map[kind][]inetEntry{}, census: counts, state: t.Stranded.state(),
 	}
 	for _, p := range procs {
 		c.nsPids[p.Tgid] = p.NSPid

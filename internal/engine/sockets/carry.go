@@ -41,6 +41,10 @@ type Carry struct {
 	Note func(remote netip.AddrPort, unsent int) []byte
 	// Direct is set by a cut that succeeds. The caller must close its descriptors.
 	Direct []End
+	// Receipt names the record in which the caller will tell whether closed direct sockets have sent their bytes.
+	// Unless it is empty, a cut that succeeds sets Behind to the far ends of those.
+	Receipt string
+	Behind  []netip.AddrPort
 }
 
 // Close closes the descriptors in Direct.
@@ -48,7 +52,7 @@ func (c *Carry) Close() {
 	for _, e := range c.Direct {
 		unix.Close(e.FD)
 	}
-	c.Direct = nil
+	c.Direct, c.Behind = nil, nil
 }
 
 func (c *capture) enqueueRelayed() error {

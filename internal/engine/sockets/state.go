@@ -54,6 +54,8 @@ type State struct {
 	Stranded []netip.AddrPort `cbor:",omitempty"`
 	// Owed has those of bytes that only some restores from this cut would strand.
 	Owed []Owed `cbor:",omitempty"`
+	// Behind has the bytes that handovers have left on their workers, and that are not known to have arrived.
+	Behind []Behind `cbor:",omitempty"`
 	// Nested has all but the Unix sockets of each network namespace that a program has made.
 	Nested map[nest.ID]*State `cbor:",omitempty"`
 

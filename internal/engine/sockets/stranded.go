@@ -28,6 +28,35 @@ const (
 type Stranded struct {
 	mu      sync.Mutex
 	remotes []netip.AddrPort
+	behind  []Behind
+}
+
+// Behind has the far ends of the direct connections that were closed before a last cut, and whose sockets go on sending from its worker.
+type Behind struct {
+	// Receipt is that of the cut's [Carry].
+	Receipt string
+	Remotes []netip.AddrPort
+}
+
+// SetBehind replaces the list of bytes that may yet turn out to be stranded.
+func (s *Stranded) SetBehind(all []Behind) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.behind = all
+}
+
+// Behind returns that list.
+func (s *Stranded) Behind() []Behind {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.behind)
+}
+
+// state returns one with both lists.
+func (s *Stranded) state() State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return State{Stranded: slices.Clone(s.remotes), Behind: slices.Clone(s.behind)}
 }
 
 // Add lists more.
@@ -102,15 +131,17 @@ func takeCensus(sb *sandbox.Sandbox) (census, error) {
 	})
 }
 
-// findStranded notes the closed sockets whose bytes a restore would lack. It takes the slow look only if the census has a socket that nobody holds.
+// findStranded notes the closed sockets whose bytes a restore would lack. Saved tells of each relayed one whether the cut has it.
+// It takes the slow look only if the census has a socket that nobody holds.
 func (c *capture) findStranded(saved map[tuple]bool) error {
 	held := c.Relay.Inside()
 	for _, t := range c.tcp {
-		held += count(t.info.State != closed)
+		held += count(t.info.State != closed && c.relayed[t.ID].Note == nil)
 	}
 	if held == c.census[unix.AF_INET]+c.census[unix.AF_INET6] {
 		return nil
 	}
+	var behind []netip.AddrPort
 	for family := range c.census {
 		request := inetRequest(family, unix.IPPROTO_TCP)
 		native.PutUint32(request[4:], 1<<finWait1|1<<closing|1<<lastAck)
@@ -119,12 +150,20 @@ func (c *capture) findStranded(saved map[tuple]bool) error {
 			return err
 		}
 		for _, m := range replies {
-			if e, err := parseInet(m); err != nil {
+			e, err := parseInet(m)
+			switch has, relayed := saved[e.tuple]; {
+			case err != nil:
 				return err
-			} else if e.inode == 0 && !e.inside() && e.out > Goodbye && !saved[e.tuple] {
+			case e.inode != 0 || e.inside() || e.out <= Goodbye || has:
+			case c.carry == nil:
 				c.state.Stranded = addStranded(c.state.Stranded, e.remote)
+			case !relayed:
+				behind = addStranded(behind, e.remote)
 			}
 		}
+	}
+	if behind != nil {
+		c.carry.Behind, c.state.Behind = behind, append(c.state.Behind, Behind{c.carry.Receipt, behind})
 	}
 	return nil
 }

@@ -259,7 +259,7 @@ func (in builder) attach() error {
 	if in.tree.Session(mainSession) == nil {
 		return errors.New("the actor's program is unknown to the engine")
 	}
-	if err := errors.Join(in.restrictAsBefore(), in.recallStranded(), in.holdImage(), in.commands.Recover()); err != nil {
+	if err := errors.Join(in.restrictAsBefore(), in.recallStranded(), in.recallBehind(), in.holdImage(), in.commands.Recover()); err != nil {
 		return err
 	}
 	return in.adoptCommands()

@@ -24,6 +24,9 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	if err := in.checkKills(); err != nil {
 		return err
 	}
+	if err := in.awaitReceipts(ctx, 0); err != nil {
+		return err
+	}
 	reason := ""
 	if code != 0 && in.ranOut() {
 		reason = ", after running out of memory"

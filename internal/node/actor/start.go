@@ -177,6 +177,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
 	}
 	in.reportStranded()
+	in.inheritBehind()
 	if err := in.logs.Append(outlog.System, outlog.Opening(note, from.Template)); err != nil {
 		return err
 	}

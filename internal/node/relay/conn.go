@@ -65,6 +65,8 @@ type record struct {
 	// Opened is when none of a durable inbound stream's bytes had passed. It is zero once a restore has brought the stream,
 	// which must then never be opened again. The gateway hears it before each session.
 	Opened tunnel.Instant `cbor:",omitzero"`
+	// Receipt is set for a namespace whose actor waits for one.
+	Receipt string `cbor:",omitempty"`
 	// Undone is set in the record of no connection, but of an instance's past.
 	Undone []undone `cbor:",omitempty"`
 }

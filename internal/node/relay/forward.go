@@ -47,8 +47,10 @@ type Forwarded struct {
 // A reason resets a connection against the will of both its ends.
 type reason string
 
-func (r reason) Error() string        { return string(r) }
-func (r reason) Is(target error) bool { return errors.Is(tunnel.ErrDropped, target) }
+func (r reason) Error() string { return string(r) }
+func (r reason) Is(target error) bool {
+	return target == tunnel.ErrReset || target == tunnel.ErrDropped
+}
 
 const (
 	errDeadline reason = "it was still open at the drain's deadline"
@@ -68,6 +70,8 @@ type keptLink struct {
 	netnsKey string
 	// abandoned says that those are not waited for.
 	abandoned bool
+	// receipt is for them. Only the goroutine that looks after the link uses it.
+	receipt receipt
 }
 
 type forwardedConn struct {
@@ -79,18 +83,23 @@ type forwardedConn struct {
 func keptName(id string, epoch uint64) string { return fmt.Sprint(keptPrefix, id, "/", epoch) }
 
 // forward takes over a link, its namespace and the sockets in it.
-func (n *Node) forward(s *Set, netns *os.File, direct []sockets.End, moved bool) error {
+func (n *Node) forward(s *Set, netns *os.File, carry *sockets.Carry, moved bool) error {
 	id, epoch := s.id, s.epoch
 	k := &keptLink{name: keptName(id, epoch), actor: id, conns: map[string]*forwardedConn{}}
 	var err error
 	k.link, err = n.config.Network.Rename(id, k.name)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	k.closing = s.closing
+	if k.closing = s.closing; len(k.closing) == 0 {
+		k.closing = carry.Behind
+	}
+	if len(carry.Behind) > 0 {
+		k.receipt.key = carry.Receipt
+	}
 	if s.left = true; err == nil {
 		err = n.config.Fence.AdmitLink(k.name, k.link, n.lease)
 	}
-	for _, e := range direct {
+	for _, e := range carry.Direct {
 		var r record
 		if !moved || err != nil || cbor.Unmarshal(e.Note, &r) != nil {
 			_ = sockets.Reset(e.FD) // One that has ended needs no reset.
@@ -110,7 +119,7 @@ func (n *Node) forward(s *Set, netns *os.File, direct []sockets.End, moved bool)
 	}
 	if k.netns = netns; len(k.closing) > 0 {
 		k.netnsKey = cryptorand.Text()
-		n.holder.hold(k.netnsKey, record{Role: namespace, Actor: id, Epoch: epoch}.encode(), int(netns.Fd()))
+		n.holder.hold(k.netnsKey, record{Role: namespace, Actor: id, Epoch: epoch, Remote: k.closing[0], Receipt: k.receipt.key}.encode(), int(netns.Fd()))
 	}
 	n.keepLocked(k, longPatience)
 	return err
@@ -137,8 +146,12 @@ func (n *Node) recoverLinks(conns []*conn, namespaces map[string]held) {
 	for name, h := range namespaces {
 		netns := os.NewFile(uintptr(h.fd), name)
 		if k := found[name]; k != nil {
-			k.netns, k.netnsKey = netns, h.key()
+			r, _ := decode(h.message[keySize:]) // Open has read it.
+			k.netns, k.netnsKey, k.receipt.key = netns, h.key(), r.Receipt
 			k.closing, _ = network.Unsent(netns) // The next look logs a failure.
+			if len(k.closing) == 0 && r.Receipt != "" {
+				k.closing = []netip.AddrPort{r.Remote}
+			}
 		} else {
 			n.holder.drop(h.key())
 			netns.Close()
@@ -210,14 +223,30 @@ func (n *Node) watchOrphans(ctx context.Context, k *keptLink) {
 }
 
 // stillClosing looks at the sockets that the actor had closed, and reports whether any is left.
+// They count until their receipt is stored, so that a drain waits for that too.
 func (n *Node) stillClosing(k *keptLink) bool {
-	now, err := network.Unsent(k.netns)
+	closing, _, err := network.Queued(k.netns)
 	if err != nil {
 		slog.Warn("look for the closed sockets of a moved actor", "actor", k.actor, "error", err)
+	}
+	var now []netip.AddrPort
+	for ends := range closing {
+		now = append(now, ends[1])
+	}
+	sound := err == nil && n.live() // Behind a closed fence a socket may have timed out.
+	n.mu.Lock()
+	abandoned := k.abandoned
+	n.mu.Unlock()
+	if abandoned {
+		k.receipt.abandon(n)
+	} else if sound {
+		k.receipt.update(n, closing)
 	}
 	n.mu.Lock()
 	if k.abandoned {
 		now = nil
+	} else if now == nil && k.receipt.key != "" {
+		now = k.closing
 	}
 	changed := len(now) != len(k.closing)
 	k.closing = now
@@ -225,7 +254,7 @@ func (n *Node) stillClosing(k *keptLink) bool {
 	if changed {
 		n.config.Changed()
 	}
-	return len(now) > 0
+	return len(now) > 0 || k.receipt.key != ""
 }
 
 func (n *Node) ended(k *keptLink, c *forwardedConn, err error) {

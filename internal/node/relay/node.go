@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // Config describes one worker.
@@ -34,6 +35,9 @@ type Config struct {
 	Lost func(ctx context.Context, id string, epoch uint64) bool
 	// Gateways, unless nil, returns the prefixes of all gateways that the leader hears, and whether it misses one, or fails.
 	Gateways func(context.Context) (alive []string, missing bool, _ error)
+	// Receipt, unless nil, returns the key of the receipt for an instance's closed sockets, or "" if there can be none. PutReceipt stores it.
+	Receipt    func(id string, epoch uint64) string
+	PutReceipt func(ctx context.Context, key string, r heads.Receipt) error
 	// Changed is called when Forwarded would return something else.
 	Changed func()
 }

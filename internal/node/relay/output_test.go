@@ -95,7 +95,7 @@ func TestBytesThatAForwarderHasTakenAreOwedUntilTheyAreAnsweredOrFlushed(t *test
 		check(t, errors.Join(err, program.CloseWrite()))
 		_, _ = c.socket.Await(t.Context(), size)
 		if check(t, c.socket.Discard(size)); answered {
-			check(t, c.socket.Deliver(t.Context(), []byte("ok")))
+			new(Set).noteAnswer(c, size)
 		}
 		if c.owed() == answered {
 			t.Errorf("answered %v, owed %v", answered, c.owed())

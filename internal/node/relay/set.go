@@ -374,6 +374,9 @@ func (s *Set) Depart() *sockets.Carry {
 			Answered: new(-int64(unsent)),
 		}.encode()
 	}}
+	if name := s.node.config.Receipt; name != nil {
+		s.carry.Receipt = name(s.id, s.epoch)
+	}
 	return s.carry
 }
 
@@ -418,7 +421,7 @@ func (s *Set) Leave(netns *os.File, moved bool) error {
 	carry := s.carry
 	s.carry = nil
 	s.mu.Unlock()
-	if err := s.node.forward(s, netns, carry.Direct, moved); err != nil {
+	if err := s.node.forward(s, netns, carry, moved); err != nil {
 		return fmt.Errorf("forward connections: %w", err)
 	}
 	return nil

@@ -18,6 +18,7 @@ type cutter interface {
 	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
 	Relay(sockets.Relay)
 	Strand(netip.AddrPort)
+	AwaitReceipts(context.Context)
 	MeterRelay(func() (sent, received uint64))
 }
 

@@ -14,6 +14,9 @@ import (
 // after that commit outlive no restart and no death, so only those of an actor that cannot be saved are.
 func (l *lives) flushAll(ctx context.Context, r *running) {
 	const outages = 3 // What the program has left running may have bytes held at every look.
+	if in, ok := r.Instance.(cutter); ok {
+		defer in.AwaitReceipts(ctx)
+	}
 	r.flush(ctx)
 	for range outages {
 		if r.connections.Overdue() == nil {

@@ -16,6 +16,8 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // openRelay takes over the connections that the last worker has left.
@@ -41,6 +43,17 @@ func (w *worker) openRelay() (err error) {
 			return nil, false, err
 		}
 		return res.Msg.Prefixes, res.Msg.Missing, nil
+	}
+	config.Receipt = func(id string, epoch uint64) string {
+		if w.cluster.Load() < version.Receipts {
+			return ""
+		}
+		return format.ReceiptKey(w.Name, id, epoch)
+	}
+	config.PutReceipt = func(ctx context.Context, key string, r heads.Receipt) error {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		return w.repo.Heads.PutReceipt(ctx, key, r)
 	}
 	w.relay, err = relay.Open(config)
 	return err

@@ -91,5 +91,13 @@ const (
 	LossesKey  = "losses"
 )
 
+// ReceiptsPrefix begins the keys of a worker's receipts, which only it may write.
+func ReceiptsPrefix(worker string) string { return "receipts/" + worker + "/" }
+
+// ReceiptKey is that of the receipt for what an instance has left behind on a worker.
+func ReceiptKey(worker, id string, epoch uint64) string {
+	return fmt.Sprint(ReceiptsPrefix(worker), id, "-", epoch)
+}
+
 // SerialKey holds the count of writes to the controllers' index. Those of every version keep it.
 const SerialKey = "control/serial"

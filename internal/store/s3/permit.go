@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
@@ -28,7 +29,7 @@ const (
 )
 
 // workersRights gives, by prefix, the most that a worker does. [request.permitChange] narrows that to its own actors.
-// Beyond these it may write only its own lease and meters.
+// Beyond these it may write only its own lease, meters and receipts.
 var workersRights = map[string]action{
 	"heads/":     write,
 	"data/":      remove,
@@ -80,7 +81,7 @@ func workerMay(worker, name string, does action) bool {
 	case does == read:
 		return name == pki.RevokedWorkersKey || name == pki.RevokedOthersKey ||
 			!slices.Contains([]string{"access/", "control/", recovery.GuardPrefix}, folder)
-	case name == "leases/"+worker, name == "meters/"+worker:
+	case name == "leases/"+worker, name == "meters/"+worker, strings.HasPrefix(name, format.ReceiptsPrefix(worker)):
 		return does <= write
 	}
 	return does <= workersRights[folder]

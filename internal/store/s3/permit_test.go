@@ -54,6 +54,8 @@ func TestAWorkersKeyDoesOnlyWhatAWorkerNeeds(t *testing.T) {
 		"GET /stet/leases/other":                          true,
 		"PUT /stet/leases/w":                              true,
 		"PUT /stet/meters/w":                              true,
+		"PUT /stet/receipts/w/a-1":                        true,
+		"PUT /stet/receipts/w2/a-1":                       false,
 		"PUT /stet/meters/w2":                             false,
 		"DELETE /stet/leases/w":                           false,
 		"PUT /stet/leases/w2":                             false,
