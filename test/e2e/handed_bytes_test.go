@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"testing"
@@ -162,8 +163,9 @@ func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
 	l := networktest.Listen(t, c.World.Outside, ":8000")
-	const later = "print('full')\nwhile not os.path.exists('close'): time.sleep(0.05)\nfor s in all:"
-	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", strings.Replace(closer, "for s in all:", later, 1), "1")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8009))
+	const later = "print('full')\nwhile not os.path.exists('close'): time.sleep(0.05)\nfor s in echo"
+	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", strings.Replace(closer, "for s in echo", later, 1), "1")
 	acceptAll(t, l, 1)
 	awaitOutput(c, "full")
 	runSteps(c, "move a; exec a -- touch close")
