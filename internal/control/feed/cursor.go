@@ -21,6 +21,9 @@ func (t *tip) leap(now time.Time) {
 	t.Leaps = append(slices.Clone(t.Leaps), leap{t.end(), offset})
 }
 
+// precedes reports whether the tip was written before the named recovery of the store, if there has been one.
+func (t tip) precedes(recovery string) bool { return recovery != "" && recovery != t.Recovery }
+
 func (t tip) cursor(number uint64) uint64 {
 	for _, l := range slices.Backward(t.Leaps) {
 		if number > l.After {

@@ -26,8 +26,8 @@ func TestAReaderSkipsNoRecordAfterABackupIsPutBack(t *testing.T) {
 		if _, err := (&writer{log: feed, source: source}).write(t.Context(), notes, now); err != nil {
 			t.Fatal(err)
 		}
-		got, err := Read(t.Context(), store, "acme", cursor)
-		if err != nil || len(got) != count || got[0].By != notes[0].By || got[0].Number <= cursor {
+		got, err := Read(t.Context(), store, "acme", cursor, source.Recovery)
+		if err != nil || len(got) != count || got[0].By != notes[0].By || got[0].Number <= cursor || got[0].AfterGap != (count == 20) {
 			t.Fatalf("after %d the reader gets %+v, %v", cursor, got, err)
 		}
 		if cursor, _ = End(t.Context(), store, "acme"); cursor != got[count-1].Number {
@@ -44,6 +44,9 @@ func TestAReaderSkipsNoRecordAfterABackupIsPutBack(t *testing.T) {
 			t.Fatal(err)
 		}
 		source.recovery = fmt.Sprint(i)
+		if got, err := Read(t.Context(), store, "acme", cursor, source.Recovery); len(got) > 0 || err != nil {
+			t.Fatalf("before the next record the reader gets %+v, %v", got, err)
+		}
 		writeAndRead(20)
 	}
 }

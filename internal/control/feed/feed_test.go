@@ -67,7 +67,7 @@ func (s *shakyStore) Put(ctx context.Context, key string, data []byte, cond blob
 func all(t *testing.T, store blob.Store) (records []Record) {
 	t.Helper()
 	for after := uint64(0); ; after = records[len(records)-1].Number {
-		page, err := Read(t.Context(), store, "acme", after)
+		page, err := Read(t.Context(), store, "acme", after, new(leader).Recovery)
 		if err != nil {
 			t.Fatal(err)
 		} else if len(page) == 0 {
@@ -169,7 +169,7 @@ func TestOldRecordsAreDeletedAndTheirCursorsRefused(t *testing.T) {
 		t.Errorf("%d records are kept, in %d objects", kept, objects)
 	}
 	for _, after := range []uint64{1, 20*segment + 1} {
-		if _, err := Read(t.Context(), store, "acme", after); !errors.Is(err, ErrCursor) {
+		if _, err := Read(t.Context(), store, "acme", after, new(leader).Recovery); !errors.Is(err, ErrCursor) {
 			t.Errorf("after %d: %v", after, err)
 		}
 	}

@@ -171,14 +171,19 @@ func End(ctx context.Context, store blob.Store, tenant string) (uint64, error) {
 }
 
 // Read returns some of a tenant's records after a cursor, or after 0 the oldest that are kept. It returns none only at the end.
-// Each has its cursor in the place of its Number.
-func Read(ctx context.Context, store blob.Store, tenant string, cursor uint64) ([]Record, error) {
+// Each has its cursor in the place of its Number. Recovery is that of [Source].
+func Read(ctx context.Context, store blob.Store, tenant string, cursor uint64, recovery func(context.Context) (string, error)) ([]Record, error) {
 	l := log{store, tenant}
 	t, err := l.published(ctx, cursor)
 	if err != nil {
 		return nil, err
 	}
 	after := cmp.Or(t.number(cursor), t.Dropped)
+	if after > t.end() { // A recovery may have taken its record back, and the leap comes only with the next.
+		if last, err := recovery(ctx); err != nil || t.precedes(last) {
+			return nil, err
+		}
+	}
 	if after < t.Dropped || after > t.end() {
 		return nil, fmt.Errorf("%w: use %d to %d, or 0 for the oldest record that is kept", ErrCursor, t.cursor(t.Dropped), t.cursor(t.end()))
 	}

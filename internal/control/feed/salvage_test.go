@@ -47,14 +47,14 @@ func TestAFeedGoesOnAfterItsTipIsLostAndTellsOfTheGap(t *testing.T) {
 					w = writer{log: w.log, source: w.source}
 				}
 				write(1)
-				_, err = Read(t.Context(), store, "acme", seen-1)
+				_, err = Read(t.Context(), store, "acme", seen-1, new(leader).Recovery)
 				if !errors.Is(err, ErrCursor) || w.applied <= seen || !strings.Contains(err.Error(), fmt.Sprintf("up to %d,", w.applied-1)) {
 					t.Fatalf("record %d was lost, the next has the number %d, and a reader gets %v", seen, w.applied, err)
 				}
-				if next, err := Read(t.Context(), store, "acme", w.applied-1); len(next) != 1 || next[0].By != fmt.Sprint(serial) {
+				if next, err := Read(t.Context(), store, "acme", w.applied-1, new(leader).Recovery); len(next) != 1 || next[0].By != fmt.Sprint(serial) {
 					t.Fatalf("after the gap: %v, %v", next, err)
 				}
-				if oldest, err := Read(t.Context(), store, "acme", 0); c.batches > 1 && (len(oldest) == 0 || oldest[0].Number != 1) {
+				if oldest, err := Read(t.Context(), store, "acme", 0, new(leader).Recovery); c.batches > 1 && (len(oldest) == 0 || oldest[0].Number != 1) {
 					t.Fatalf("the oldest records are gone: %v", err)
 				}
 			}

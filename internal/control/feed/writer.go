@@ -111,9 +111,12 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 		return 0, err
 	}
 	vanished := standing.Begun && standing.Copies && t.end() == 0
-	if recovery, err := w.source.Recovery(ctx); err != nil {
+	recovery, err := w.source.Recovery(ctx)
+	if err != nil {
 		return 0, err
-	} else if recovery != "" && recovery != t.Recovery || vanished {
+	}
+	recovered := t.precedes(recovery)
+	if recovered || vanished {
 		t.Recovery = recovery
 		t.leap(now)
 	}
@@ -123,7 +126,7 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 		return 0, err
 	}
 	records := w.draft(notes, readings, left)
-	records[0].AfterGap, t.Era = vanished || t.end() > 0 && standing.Era != t.Era, standing.Era
+	records[0].AfterGap, t.Era = vanished || t.end() > 0 && (recovered || standing.Era != t.Era), standing.Era
 	if len(t.Recent) >= segment { // This visits every actor, and so is done once for each segment.
 		t.Settled = t.end()
 		for _, r := range w.last {

@@ -97,6 +97,9 @@ func (n *noter) countPast(key string) {
 // FeedGrown is [feed.Keeper.Grown].
 func (t *Term) FeedGrown(tenant string) <-chan struct{} { return t.notes.keeper.Grown(tenant) }
 
+// FeedRecovery is [feed.Source.Recovery].
+func (t *Term) FeedRecovery(ctx context.Context) (string, error) { return t.notes.Recovery(ctx) }
+
 // addLocked has a note recorded that a later leader can make again.
 func (n *noter) addLocked(note feed.Note) {
 	if note.Key = n.keyLocked(); note.Found {

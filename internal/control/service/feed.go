@@ -55,7 +55,7 @@ func (svc feedService) page(ctx context.Context, tenant string, req *v1.ReadFeed
 		end, err := feed.End(ctx, svc.store, tenant)
 		return &v1.ReadFeedResponse{Cursor: end}, err
 	}
-	records, err := feed.Read(ctx, svc.store, tenant, req.After)
+	records, err := feed.Read(ctx, svc.store, tenant, req.After, svc.term.FeedRecovery)
 	if errors.Is(err, feed.ErrCursor) {
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
 	}
