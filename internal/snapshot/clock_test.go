@@ -59,3 +59,20 @@ func TestAWorkerThatWasNeverToldTheTimeStillRetiresHistory(t *testing.T) {
 		t.Errorf("it keeps %d generations, 10 s apart", len(h.Kept))
 	}
 }
+
+// It is not parallel either.
+func TestALossIsDatedByMostClocks(t *testing.T) {
+	defer func() { wallclock.Agree(time.Now().UnixMilli(), time.Now()) }()
+	_, repo, a := newActor(t)
+	wallclock.Agree(time.Now().Add(-24*time.Hour).UnixMilli(), time.Now())
+	a.clock = time.Now()
+	a.write("m", 0, 8, 1)
+	a.save(t)
+	h, err := repo.Recovery.Skip(t.Context(), "a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if l := h.Losses[0]; time.Since(l.CutAt) < 23*time.Hour || time.Since(l.At) < 23*time.Hour {
+		t.Errorf("a clock that is a day ahead has dated the loss %+v", l)
+	}
+}

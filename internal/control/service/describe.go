@@ -222,7 +222,7 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 	res := &v1.HistoryResponse{}
 	for _, k := range h.Kept {
 		if !k.Final {
-			res.Generations = append(res.Generations, &v1.Generation{Generation: k.Generation, Time: timestamppb.New(k.CutAt), Label: k.Name})
+			res.Generations = append(res.Generations, &v1.Generation{Generation: k.Generation, Time: timestamppb.New(k.Instant()), Label: k.Name})
 		}
 	}
 	return connect.NewResponse(res), err

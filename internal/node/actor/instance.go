@@ -68,7 +68,7 @@ func (in *Instance) Thaw(ctx context.Context, head heads.Head) error {
 		latest := head.Latest()
 		// Another machine's clock dated the cut. From here on its age goes by this one's monotonic clock.
 		now := time.Now()
-		cutAt := now.Add(-max(0, now.Sub(cmp.Or(latest.CutAt, in.record.Started, now))))
+		cutAt := now.Add(-max(0, now.Sub(cmp.Or(latest.CutAt, in.record.Started, now))-min(latest.Lag, 0)))
 		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, cutAt })
 		in.noteCommit(latest.Generation, cutAt)
 	}

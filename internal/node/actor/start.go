@@ -174,7 +174,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 		in.event("devices", "its files have other device numbers, as theirs are in use on %s", in.host.config.Node)
 	}
 	if head.Abandoned {
-		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
+		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.Instant().UTC().Format(time.RFC3339Nano))
 	}
 	in.reportStranded()
 	in.inheritBehind()

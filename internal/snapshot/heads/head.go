@@ -126,8 +126,10 @@ type Kept struct {
 	Generation uint64    `json:"generation"`
 	Name       string    `json:"name,omitempty"`
 	CutAt      time.Time `json:"cut_at"`
-	// Lag is by how much the clock that gave CutAt was behind most of the cluster's. After an undone restart it also has the cut's age then.
-	Lag      time.Duration `json:"lag,omitempty"`
+	// Lag is by how much the clock that gave CutAt was behind most of the cluster's.
+	Lag time.Duration `json:"lag,omitempty"`
+	// Age is how old the cut was when an undone restart committed it again.
+	Age      time.Duration `json:"age,omitempty"`
 	Manifest format.Ref    `json:"manifest"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.
 	Final bool `json:"final,omitempty"`
@@ -137,8 +139,11 @@ type Kept struct {
 	Template bool `json:"template,omitempty"`
 }
 
-// agreed returns the time of the cut by most clocks, by which alone history is retired.
-func (k Kept) agreed() time.Time { return k.CutAt.Add(k.Lag) }
+// Instant returns the time of the cut by most clocks, which is what users are told.
+func (k Kept) Instant() time.Time { return k.CutAt.Add(k.Lag) }
+
+// agreed returns the time by which alone history is retired.
+func (k Kept) agreed() time.Time { return k.Instant().Add(k.Age) }
 
 // Latest returns the newest generation, or the zero Kept before the first commit.
 func (h Head) Latest() Kept {

@@ -3,6 +3,8 @@ package heads
 import (
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/wallclock"
 )
 
 // maxLosses bounds the losses that a head remembers.
@@ -29,7 +31,7 @@ func (l Loss) Requested() bool { return l.Node == "" }
 func (h Head) Loss() Loss { return h.lossTo(h.Latest()) }
 
 func (h Head) lossTo(k Kept) Loss {
-	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now(), Ran: h.Ran}
+	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.Instant(), At: wallclock.Now(), Ran: h.Ran}
 }
 
 // RanSince returns a time that has passed since a loss at least, whatever the machines' clocks say.

@@ -59,7 +59,7 @@ func (t *Table) Adopt(ctx context.Context, id string, epoch uint64, owner Owner,
 		h.Needs, h.Footprint, h.Ran = p.Needs, p.Footprint, max(h.Ran, p.Ran)
 		h.Abandoned, h.Losses = true, slices.Clone(h.Losses) // What the actor did after p is still lost.
 		if i := len(h.Losses) - 1; i >= 0 && h.Losses[i].Epoch == p.Epoch {
-			h.Losses[i].Generation, h.Losses[i].CutAt, h.Losses[i].Ran = p.Generation, p.CutAt, h.Ran
+			h.Losses[i].Generation, h.Losses[i].CutAt, h.Losses[i].Ran = p.Generation, p.Instant(), h.Ran
 		}
 	})
 }

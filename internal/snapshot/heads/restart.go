@@ -69,7 +69,7 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 			return target, nil, fmt.Errorf("it has never been saved: %w", ErrNotFound)
 		}
 		trial := Trial{
-			Args: h.Spec.Args, CutAt: target.CutAt, Afresh: target.Afresh, Final: target.Final, Memory: h.Footprint.Memory,
+			Args: h.Spec.Args, CutAt: target.Instant(), Afresh: target.Afresh, Final: target.Final, Memory: h.Footprint.Memory,
 			Epoch: h.Epoch, ExitCode: h.ExitCode, Abandoned: h.Abandoned, RollbackID: h.RollbackID, Losses: h.Losses,
 		}
 		if h.Trial != nil {
@@ -98,7 +98,7 @@ func (t *Table) UndoRestart(ctx context.Context, seen Head) (Head, error) {
 			return err
 		}
 		if k := &h.Kept[len(h.Kept)-1]; !was.CutAt.IsZero() { // It holds that instant, but history ages from this one.
-			k.CutAt, k.Lag = was.CutAt, k.agreed().Sub(was.CutAt)
+			k.CutAt, k.Lag, k.Age = was.CutAt, 0, k.agreed().Sub(was.CutAt)
 		}
 		h.Due, h.Rest, h.ExitCode, h.RollbackID = h.Due && !was.Rests, was.Rest, was.ExitCode, was.RollbackID
 		// A worker that has died during the trial may have run the program, so that loss stays.
