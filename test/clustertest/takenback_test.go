@@ -215,3 +215,37 @@ func TestAnActorThatComesBackUnderAnotherNameKeepsThat(t *testing.T) {
 	equal(t, c.inspect("a").Id, heir)
 	equal(t, c.inspect("a-"+old).Id, old)
 }
+
+func TestARecoverySharesNoStateFromBeforeTheSharing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	takeBack := c.keep("heads/" + id)
+	must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(true)}))(t)
+	takeBack()
+	c.recoverHead(id)
+	copyIt := func() error {
+		return errOf(c.repeatingAPI().Fork(c.ctx, connect.NewRequest(&v1.ForkRequest{Template: "a", NewName: "b"})))
+	}
+	refused(t, copyIt(), connect.CodeNotFound, "no shared actor")
+	c.announceRecovery()
+	c.eventually("it is shown as private", func() bool { return !c.inspect("a").Shared })
+	refused(t, copyIt(), connect.CodeNotFound, "no shared actor")
+	must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(true)}))(t)
+	check(t, copyIt())
+}
+
+// The recovery is never announced, so only the start can put the update back.
+func TestNoActorStartsUnderRulesThatARecoveryHasBroughtBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	takeBack := c.keep("heads/" + id)
+	must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Outbound: &v1.Outbound{}}))(t)
+	takeBack()
+	c.recoverHead(id)
+	must(c.Resume(c.ctx, "a"))(t)
+	equal(t, c.storedHead(id).Spec.Outbound != nil, true)
+}

@@ -182,6 +182,9 @@ func (d dispatcher) commandStore(ctx context.Context, c placement.Command) (r pl
 
 func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, error) {
 	h, err := d.t.Heads.Stored(ctx, id)
+	if err == nil && d.t.Heads.lacksUpdate(h) { // A worker takes the actor's limits and rules from the head.
+		h, err = d.t.Heads.mendSpec(ctx, id)
+	}
 	if errors.Is(err, heads.ErrNotFound) {
 		err = nil
 	}

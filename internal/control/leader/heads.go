@@ -109,12 +109,13 @@ func (hs *Heads) visit(ctx context.Context, id string, f func(heads.Head) error)
 // The command stays the head's: a restart changes it together with the generation.
 func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	a := h.Spec
-	if h.Recovery == "" || h.Recovery == *hs.followed.Load() {
+	if !hs.unfollowed(h) {
 		return a
 	}
 	hs.t.look(func(now time.Duration) {
 		if v, ok := hs.t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
-			a.Ports, a.Lifetime, a.Expires, a.Shared = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires, v.Spec.Shared
+			a.Ports, a.Lifetime, a.Expires = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires
+			a.Shared = a.Shared && v.Spec.Shared // A head from before the sharing may have what was deleted for that.
 			a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
 			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}

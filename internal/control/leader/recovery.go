@@ -48,17 +48,7 @@ func (r reconciler) followRecoveries(reread func(context.Context) error) {
 func (r reconciler) mend(id string) error {
 	ctx, cancel := context.WithTimeout(r.t.ctx, time.Minute)
 	defer cancel()
-	end, err := r.t.Heads.turns.Lock(ctx, id)
-	if err != nil {
-		return err
-	}
-	defer end()
-	h, err := r.t.Heads.Stored(ctx, id)
-	if err == nil && !storedAlike(h.Spec, r.t.Heads.Spec(h)) {
-		h, err = r.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
-			return r.t.Heads.Spec(h), r.t.Sync(ctx) // A leader that has been replaced must not undo its successor's update.
-		})
-	}
+	h, err := r.t.Heads.mendSpec(ctx, id)
 	if errors.Is(err, heads.ErrNotFound) || errors.Is(err, format.ErrCorrupt) { // That is for fsck.
 		return nil
 	} else if err != nil {
@@ -73,6 +63,38 @@ func (r reconciler) mend(id string) error {
 		return fmt.Errorf("%s has come back as its removal ended", id) // The next search adopts it.
 	}
 	return nil
+}
+
+// mendSpec reads a head, once it and the actor's record have its [Heads.Spec].
+func (hs *Heads) mendSpec(ctx context.Context, id string) (heads.Head, error) {
+	end, err := hs.turns.Lock(ctx, id)
+	if err != nil {
+		return heads.Head{}, err
+	}
+	defer end()
+	h, err := hs.Stored(ctx, id)
+	if err == nil && hs.lacksUpdate(h) {
+		h, err = hs.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
+			return hs.Spec(h), hs.t.Sync(ctx) // A leader that has been replaced must not undo its successor's update.
+		})
+	}
+	hs.t.Update(func(tx Tx) {
+		if v, _ := tx.Actor(id); err == nil && v.Spec.Shared && !h.Spec.Shared {
+			slog.Warn("a recovery has taken back the sharing of an actor", "name", v.Spec.Name)
+			v.Spec.Shared = false
+			tx.Respec(id, v.Spec)
+		}
+	})
+	return h, err
+}
+
+func (hs *Heads) lacksUpdate(h heads.Head) bool {
+	return hs.unfollowed(h) && h.State != heads.Removed && !storedAlike(h.Spec, hs.Spec(h))
+}
+
+// unfollowed reports whether a head has the mark of a recovery that the leader has yet to go over.
+func (hs *Heads) unfollowed(h heads.Head) bool {
+	return h.Recovery != "" && h.Recovery != *hs.followed.Load()
 }
 
 // storedAlike compares whole specs, as a head would hold them.
