@@ -24,7 +24,7 @@ func TestANewStoreIsNotBehindAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.eventually("pulse", func() error {
-		_, err := recovery.Pulse(t.Context(), c.nodes[0].s3, recovery.Beat{Store: "earlier", Count: 9}, func() {})
+		_, err := recovery.Pulse(t.Context(), c.nodes[0].s3, recovery.Beat{Store: "earlier", Count: 9}, func() {}, func(recovery.Beat) error { return nil })
 		return err
 	})
 }
@@ -35,7 +35,7 @@ func goBackAltogether(t *testing.T, pulsed bool) {
 	pulse := func() {
 		t.Helper()
 		c.eventually("pulse", func() error {
-			next, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() {})
+			next, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() {}, func(recovery.Beat) error { return nil })
 			if errors.Is(err, recovery.ErrWentBack) {
 				t.Fatal(err)
 			} else if err == nil {
@@ -62,7 +62,7 @@ func goBackAltogether(t *testing.T, pulsed bool) {
 	}
 	admin, _ := c.operator(0)
 	c.eventually("close every group", func() error {
-		if _, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() { t.Fatal("the store passes for sound") }); err == nil {
+		if _, err := recovery.Pulse(t.Context(), c.nodes[0].s3, confirmed, func() { t.Fatal("the store passes for sound") }, func(recovery.Beat) error { return nil }); err == nil {
 			t.Fatal("the pulse goes on")
 		}
 		if d, err := admin.Assess(t.Context(), c.nodes[0].cfg.Listen); err != nil || len(d.Survivors) < d.Groups {

@@ -43,6 +43,11 @@ func (t *Term) witnessStore() {
 		next, err := recovery.Pulse(ctx, t.config.Store, *t.pulse.Load(), func() {
 			mirror()
 			_ = chans.Await(ctx, t.serial.Trusted()) // An old index is emptied, and would forget this step. The pulse fails if ctx has ended.
+		}, func(beat recovery.Beat) error {
+			if t.pulse.Store(&beat); t.clusterVersion() < version.Pulses {
+				return nil
+			}
+			return t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(beat)})
 		})
 		switch rest = pulseRetry; {
 		case err == nil:

@@ -35,6 +35,8 @@ type Beat struct {
 	Recovery string `json:"recovery,omitempty"`
 	// Gaps are long steps that the pulse has taken since that. It has never had a value inside one.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Next, if not nil, is after a further gap, which the store may have taken unconfirmed.
+	Next *Beat `json:"next,omitempty"`
 }
 
 // A Gap is two successive pulses.
@@ -74,7 +76,8 @@ func (b Beat) Check(ctx context.Context, store blob.Store) error {
 
 // Pulse raises the store's pulse past the last that it has confirmed, and returns the new one. It calls sound once it knows
 // that the store is not behind. Otherwise it asks the store to close, and returns [ErrWentBack].
-func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) (Beat, error) {
+// Before a long step it has note keep a beat in the place of confirmed, since only its gap tells a witness's receipt from an old one.
+func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func(), note func(Beat) error) (Beat, error) {
 	data, unchanged, err := readPulse(ctx, store)
 	if err != nil {
 		return Beat{}, err
@@ -84,6 +87,13 @@ func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) 
 		return Beat{}, askToClose(ctx, store, unchanged)
 	}
 	sound()
+	if next := confirmed.Next; next != nil && next.Count == stored && next.Store == store.ID() {
+		confirmed = *next
+		if err := note(confirmed); err != nil { // After another step the store would no longer show that it has taken this one.
+			return Beat{}, err
+		}
+	}
+	confirmed.Next = nil
 	// After a recovery, the clock keeps a deposed leader from beginning the pulse below its successor's.
 	next := confirmed
 	next.Store, next.Count = store.ID(), max(stored+1, confirmed.Count+1, uint64(time.Now().UnixMilli()))
@@ -97,6 +107,11 @@ func Pulse(ctx context.Context, store blob.Store, confirmed Beat, sound func()) 
 	}
 	if next.Gaps = withGap(next.Gaps, Gap{stored, next.Count}); string(data) == Recovered {
 		next.Gaps = nil
+	} else if next.Count-stored >= leastGap {
+		confirmed.Next = &next
+		if err := note(confirmed); err != nil {
+			return Beat{}, err
+		}
 	}
 	_, err = store.Put(ctx, PulseKey, strconv.AppendUint(nil, next.Count, 10), unchanged)
 	return next, err

@@ -38,7 +38,7 @@ func TestAWitnessClosesOnlyAStoreThatHasNeverHadItsPulse(t *testing.T) {
 			store, ctx, confirmed := blobtest.NewMemory(), t.Context(), Beat{}
 			_, err := store.Put(ctx, PulseKey, []byte("5000"), blob.Condition{})
 			for i := 0; c.raised && i < 2*keptGaps && err == nil; i++ {
-				confirmed, err = Pulse(ctx, store, confirmed, func() {})
+				confirmed, err = Pulse(ctx, store, confirmed, func() {}, func(Beat) error { return nil })
 			}
 			if c.recovered && err == nil {
 				_, err = store.Put(ctx, Key, []byte("name"), blob.Condition{})
@@ -53,5 +53,21 @@ func TestAWitnessClosesOnlyAStoreThatHasNeverHadItsPulse(t *testing.T) {
 				t.Errorf("got %v, and the pulse %q", err, pulse)
 			}
 		})
+	}
+}
+
+func TestAGapOutlivesTheLeaderThatHasMadeIt(t *testing.T) {
+	store, ctx := blobtest.NewMemory(), t.Context()
+	indexed := Beat{Store: store.ID(), Count: 5000}
+	_, err := store.Put(ctx, PulseKey, []byte("5000"), blob.Condition{})
+	var last Beat
+	for i := 0; i < 3 && err == nil; i++ { // Each leader dies just after its swap.
+		last, err = Pulse(ctx, store, indexed, func() {}, func(b Beat) error { indexed = b; return nil })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := last.Heed(ctx, store, Beat{Store: store.ID(), Count: 6000}); !errors.Is(err, ErrWentBack) {
+		t.Errorf("a receipt from inside the gap gives %v beside %+v", err, last)
 	}
 }
