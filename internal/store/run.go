@@ -62,6 +62,9 @@ type environment struct {
 	opened func(*blobdir.Dir)
 }
 
+// awayPoll is how often a node looks for members that have been silent for awayAfter.
+func (e environment) awayPoll() time.Duration { return min(e.awayAfter/4, 15*time.Second) }
+
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,

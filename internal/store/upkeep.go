@@ -50,7 +50,7 @@ func (n *node) upkeep() {
 	every(5*time.Second, func() { _ = n.registrar.Refresh(n.local.Ctx) })
 	every(2*time.Second, n.revocationReader(pki.RevokedWorkersKey))
 	every(2*time.Second, n.revocationReader(pki.RevokedOthersKey))
-	every(n.env.awayAfter/4, n.registrar.MarkAway)
+	every(n.env.awayPoll(), n.registrar.MarkAway)
 	every(n.env.pace.Audit, n.registrar.Rebalance)
 	every(n.env.pace.Audit, n.data.SettleBlobs)
 	every(time.Hour, n.data.ExpireUploads)

@@ -82,3 +82,10 @@ func TestAStripeThatWasPlannedBeforeAChangeOfZonesIsSpreadOut(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAMemberIsFoundAwayAfterAboutTenMinutes(t *testing.T) {
+	env := production()
+	if latest := env.awayAfter + env.awayPoll(); latest.Round(time.Minute) != 10*time.Minute {
+		t.Errorf("it can take %v", latest)
+	}
+}
