@@ -107,7 +107,7 @@ func TestAControllerWithARivalLogIsNotReady(t *testing.T) {
 	c := localtest.Start(t, "--workers=1", "--lease=5s")
 	first := awaitLeader(t, c)
 	others := controllersBut(first)
-	most, rival := []string{first, others[0]}, others[1]
+	most, rival := []string{others[0], first}, others[1] // The last to start mostly wins.
 	both := func(fault string) {
 		for _, name := range most {
 			c.Run("fault", fault, name)
@@ -118,9 +118,9 @@ func TestAControllerWithARivalLogIsNotReady(t *testing.T) {
 	inDir(t, c, `touch nodes/$1/etcd/member/rival`, rival)
 	both("wipe")
 	both("start")
-	for next := awaitLeader(t, c); next != first; next = awaitLeader(t, c) {
-		c.Run("fault", "kill", next)
-		c.Run("fault", "start", next)
+	for tries := 0; awaitLeader(t, c) != first && tries < 4; tries++ {
+		both("kill")
+		both("start")
 	}
 	c.Run("fault", "resume", rival)
 	c.AwaitReady()
