@@ -8,7 +8,10 @@ Found by a model as tester, who followed the changelog. It kept one worker old, 
 It writes the cluster's version to `control/version`, and the store rises no further than that. A store without `control/serial` has had no controller, and waits for none.
 
 **Cost.** The store's new codes and splits wait for the last worker, and a store node that is down holds the whole cluster until it is removed.
-A leader that begins without an index does not wait for the store's answer, nor one that has had none for a minute.
+A leader that begins without an index does not wait for the store's answer.
+
+**A store's outage.** At first a leader also gave up after a minute without an answer, in case its addresses were stale. A model as tester showed that an outage then ended the way back.
+It now waits for good, so stale `store-peers` hold the version until they are corrected. `TestASilentStoreHoldsTheVersionUntilItAnswers` fails without that, and the tester's script passes.
 
 **Tests.** `TestAStoresVersionWaitsForItsClusters` and `TestAnOldStoreNodeHoldsTheClustersVersion`. The tester's script passed in both orders beside eef90c09 and 235eed42, and both versions rose after the last node.
 

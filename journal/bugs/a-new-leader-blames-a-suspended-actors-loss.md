@@ -15,10 +15,10 @@ The checker then showed the same for a running actor whose worker was paused, an
 **After a restart.** A controller knew nothing of the time before its own start, so with a single one every call across its restart was blamed. It now keeps a thinned calendar in a file, dated by the boot clock, and writes that at most ten times a second.
 The file names the index's last count and its revision. If etcd does not have those, because it has gone back or has compacted them away, the file is ignored.
 
-**Without any calendar.** A checker then wiped all controllers during an export, which was blamed for its own client's earlier rollback. A head now has the time of each rollback and restart by most wall clocks. Those decide, but only for a call that is older than the leader's process or its index.
-A wrong clock can so keep a call from hearing of another user's rollback, which then just counts as the earlier of the two. `TestALeaderWithoutAnIndexDatesARestart` has both orders.
+**Without any calendar.** A checker then wiped all controllers during an export, which was blamed for its own client's earlier rollback. A head now has the time of each rollback and restart by its leader's boot clock. That decides on the same boot, and only for a call that is older than the leader's process or its index.
+Wall clocks were built first, and would reach further. That attempt failed: [they hid a rollback](a-wall-clock-hides-a-rollback.md). `TestALeaderWithoutAnIndexDatesARestart` has both orders.
 
-**Left.** That is not done for a failover, which nobody else would report. No clock but the wall's spans a reboot, and a new disk has no file. A call from before those can still get `aborted`. The two cases, a loss just before the call and one just after its start, then leave the same data on every node, and the second must be reported.
+**Left.** A failover is recorded by a worker, whose boot clock the leader does not have. Asking that worker would narrow this, unless it has rebooted too; that was not built. No clock but the wall's spans a reboot, and a new disk has no file. A call from before those can still get `aborted`. The two cases, a loss just before the call and one just after its start, then leave the same data on every node, and the second must be reported.
 `TestKnownALeaderWithoutItsCalendarBlamesAnEarlierLoss` shows it.
 
 **Test.** `TestANewLeaderDatesTheLossOfASuspendedActor`, with one controller and with three. It also checks that a call from before the loss is still told.

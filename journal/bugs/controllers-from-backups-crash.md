@@ -25,7 +25,7 @@ At first the restored test still crashed in half of its runs. A member that had 
 
 **Cost.** A new stream of Raft waits for one round of questions, which takes 1 s beside a peer that neither answers nor refuses. Two controllers talk only if each can connect to the other.
 Two controllers that start without their volumes now cost the index what only it has, such as creation times, where they used to wait for an operator.
-If one of the two dies within seconds of the third's return, the two histories wait for it. The test once hung so, as it took `ready` for having joined.
+If one of the two dies within seconds of the third's return, the two histories wait for it. The third is [not listed as `ready`](a-controller-with-a-rival-log-is-ready.md) until it has joined.
 Controllers of version 5 tell nothing, so the rules need most to be upgraded. A third that returns within the others' very first election can still crash one, whose restart then goes by these rules.
 
 **Tests.** `TestTheControllersOutliveTheDisksOfMostByThemselves` has four stories on real processes, and `TestATailFollowsEtcdsLog` the reading. `TestTwoControllersFromBackupsCostNoActorAnything` starts both at once again.

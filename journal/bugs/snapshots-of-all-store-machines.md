@@ -37,10 +37,13 @@ A model as tester then put back an index that was older than the store. It was e
 
 **Cost.** About 80 bytes each way in a renewal, and a small file that each worker replaces every 2 s.
 
-**Left.** Until a worker with a receipt reports, others can be given actors. A leader that dies between its first pulse and its next write to the index forgets that step.
+**Left.** Until a worker with a receipt reports, others can be given actors. A leader with an empty index notes no step until it knows the cluster's version.
 If every machine is from the snapshots or empty, each has the very bytes that a power cut at that time would have left it. The store must serve unattended after that, so no rule can close it; only deleting `mark` tells it.
 
 **Tests.** `TestSnapshotsOfAllStoreMachinesServeOnlyAfterARecovery` has a story for each witness alone. `TestAWitnessClosesOnlyAStoreThatHasNeverHadItsPulse` has the rule.
+
+**A leader's death.** One that died between its first pulse and its next write to the index forgot that step. This was found by reading. It now notes a long step beforehand, and whoever finds the store at that step's end takes it as made.
+The first form lost the step at a second death, as the test showed, so taking it is noted too. That costs a write to etcd for each long step. `TestAGapOutlivesTheLeaderThatHasMadeIt` has three deaths; the moment was not forced on a cluster.
 
 ## A second upgrade closed a sound store
 

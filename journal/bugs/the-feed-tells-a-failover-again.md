@@ -8,5 +8,13 @@
 
 **Test.** `TestOnlyAnInstancesFirstRecordHasACause`.
 
-**Left.** A second tester showed that a move which Stet chose is put down to a user whose own was refused shortly before. Nothing notes that a request is over, so it stands until the next state or record of use. No total is wrong.
-No fix was tried. The leader could say in each note of a state whether a request has led to it. `feed-blames-a-refused-move.sh` shows it.
+## A refused move was blamed for Stet's own
+
+A second tester showed that a move which Stet chose was put down to a user whose own had been refused shortly before. Nothing noted that a request was over.
+
+**Fix.** The scheduler marks a move that no request and no drain has asked for. The actor's next note then ends whatever was asked before.
+Noting that no request is open would have been simpler, but a new leader knows of none, and would have denied users their moves.
+
+**Left.** The mark is lost if the leader dies during that very move.
+
+**Test.** `TestTheFeedBlamesNoMoveOnARequestThatIsOver` fails without the fix, and the tester's script passes.
