@@ -214,6 +214,14 @@ No such failure was seen, but with that wait set to zero two cases of two failed
 
 By reading, any new mount namespace on the machine could copy the first mount of `TestEachMountingOfAVolumeHasItsOwnName`. The second would then have had its name. Its mounts now have no path.
 
+## Three in one full run at a load of over 200
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestProvisionalCutsReachTheStoreByEveryWay` | A restart outlasted the lease. The follower's cut raised the generation while the actor was still starting, so `suspend` was rightly told of the loss. | It also waits for `running`. As before, a takeover passes for a restart. |
+| `TestANewIndexWaitsForAnEmptyWorker` | The worker was also cut off from the store, for long enough to say so. | It is cut off from the controllers alone. |
+| `TestNoRepetitionReachesANewActorOfTheSameName` | By reading, its link was down for longer than the TypeScript client's 30 s. | None yet. |
+
 ## Suspects that were left alone
 
 | Test | Why |

@@ -111,10 +111,10 @@ func TestANewIndexWaitsForAnEmptyWorker(t *testing.T) {
 			c := newCluster(t, 1, 2)
 			c.run("a", "w1")
 			c.wipe("c1")
-			c.nodes["w2"].isolated.Store(true)
+			c.nodes["w2"].host.leaderless.Store(true)
 			c.start("c1")
 			c.eventually("it leads", func() bool { _, leader := c.states(); return leader != "" })
-			time.AfterFunc(500*time.Millisecond, func() { c.nodes["w2"].isolated.Store(false) })
+			time.AfterFunc(500*time.Millisecond, func() { c.nodes["w2"].host.leaderless.Store(false) })
 			check(t, call(c))
 		})
 	}

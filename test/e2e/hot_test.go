@@ -277,7 +277,7 @@ func TestProvisionalCutsReachTheStoreByEveryWay(t *testing.T) {
 	a := startHot(t, "2", starved)
 	restart := func(before localtest.Actor) {
 		a.c.Run("fault", "restart", before.Node)
-		a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > before.Generation })
+		a.c.Await(a.Name, func(now localtest.Actor) bool { return now.State == "running" && now.Generation > before.Generation })
 	}
 	for _, way := range []func(before localtest.Actor){
 		restart,
