@@ -15,3 +15,5 @@
 **Tests.** `TestACutWaitsForACoreDump`, which holds the dump with a frozen volume, and `TestACutWaitsForALingeringClose` failed without it.
 
 **A regression**, found by a model as tester. The wait also put off last cuts, so `stet down` ended without saving and a move failed. Only routine cuts wait now; any other, a `stet checkpoint` too, ends the `close` at once. Exempting held cuts alone left both failing. `TestARequestedCutEndsALingeringClose` failed without that.
+
+**Why the rest stays open.** That regression was the attempt for `checkpoint-ends-a-lingering-close.sh`. A cut can only wait for the `close` or interrupt it, and the kernel has freed the descriptor before it waits, so the call cannot be made again. The bytes themselves are still sent, or [fail the exit](lost-last-bytes-behind-exit-code-0.md).

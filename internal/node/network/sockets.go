@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -59,6 +61,20 @@ func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
 		remotes = append(remotes, ends[1])
 	}
 	return remotes, err
+}
+
+// TimedOut returns how many TCP sockets in an actor's namespace have given up a peer that did not answer.
+func TimedOut(netns *os.File) (count uint64, err error) {
+	var text []byte
+	if err := Enter(netns, func() (err error) { text, err = os.ReadFile("/proc/thread-self/net/netstat"); return err }); err != nil {
+		return 0, err
+	}
+	names, rest, _ := strings.Cut(string(text), "\n")
+	at, values := slices.Index(strings.Fields(names), "TCPAbortOnTimeout"), strings.Fields(rest)
+	if at < 0 || at >= len(values) {
+		return 0, errors.New("the kernel does not count the sockets that time out")
+	}
+	return strconv.ParseUint(values[at], 10, 64)
 }
 
 // Held reports whether a process has the TCP socket at those addresses in an actor's namespace.

@@ -65,8 +65,9 @@ type record struct {
 	// Opened is when none of a durable inbound stream's bytes had passed. It is zero once a restore has brought the stream,
 	// which must then never be opened again. The gateway hears it before each session.
 	Opened tunnel.Instant `cbor:",omitzero"`
-	// Receipt is set for a namespace whose actor waits for one.
-	Receipt string `cbor:",omitempty"`
+	// Receipt is set for a namespace whose actor waits for one. TimedOut is how many of its sockets had when the actor left.
+	Receipt  string `cbor:",omitempty"`
+	TimedOut uint64 `cbor:",omitempty"`
 	// Undone is set in the record of no connection, but of an instance's past.
 	Undone []undone `cbor:",omitempty"`
 }
@@ -270,7 +271,7 @@ func (c *conn) isStopped() bool {
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
 	// A gateway never calls for a stream whose opening it has given up, and the reset of an empty one repeats nothing.
 	kept, delivered := c.socket.Offsets()
-	durable := c.durable && (c.Opened == tunnel.Instant{} || kept+delivered > 0)
+	durable := c.durable && (c.Opened == tunnel.Instant{} || kept+delivered > 0 || errors.Is(last, unix.ETIMEDOUT) || errors.Is(last, unix.EHOSTUNREACH))
 	doubted := durable && c.Role == inbound && hungUp(last) // Its gateway has crashed, or has stopped hearing this worker.
 	if durable && !doubted {
 		wait = longPatience

@@ -119,7 +119,7 @@ func (n *Node) forward(s *Set, netns *os.File, carry *sockets.Carry, moved bool)
 	}
 	if k.netns = netns; len(k.closing) > 0 {
 		k.netnsKey = cryptorand.Text()
-		n.holder.hold(k.netnsKey, record{Role: namespace, Actor: id, Epoch: epoch, Remote: k.closing[0], Receipt: k.receipt.key}.encode(), int(netns.Fd()))
+		n.holder.hold(k.netnsKey, record{Role: namespace, Actor: id, Epoch: epoch, Remote: k.closing[0], Receipt: k.receipt.key, TimedOut: s.timedOut}.encode(), int(netns.Fd()))
 	}
 	n.keepLocked(k, longPatience)
 	return err
@@ -148,8 +148,11 @@ func (n *Node) recoverLinks(conns []*conn, namespaces map[string]held) {
 		if k := found[name]; k != nil {
 			r, _ := decode(h.message[keySize:]) // Open has read it.
 			k.netns, k.netnsKey, k.receipt.key = netns, h.key(), r.Receipt
-			k.closing, _ = network.Unsent(netns) // The next look logs a failure.
-			if len(k.closing) == 0 && r.Receipt != "" {
+			k.closing, _ = network.Unsent(netns)                                          // The next look logs a failure.
+			if count, err := network.TimedOut(netns); err != nil || count != r.TimedOut { // The fence has been closed for long.
+				k.receipt.abandon(n)
+			}
+			if len(k.closing) == 0 && k.receipt.key != "" {
 				k.closing = []netip.AddrPort{r.Remote}
 			}
 		} else {

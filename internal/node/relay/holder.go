@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // The holder is a process that does nothing but hold copies of a worker's sockets, and give them to
@@ -26,6 +29,10 @@ const (
 	keySize, maxMessage      = 26, 4 << 10
 	// holderTimeout bounds each exchange. A holder that takes longer is replaced.
 	holderTimeout = 2 * time.Second
+	// heirTimeout takes its place at a restart, where there is no second try.
+	heirTimeout = 10 * time.Second
+	// holderVariable gives it the path of its socket.
+	holderVariable = "STET_SOCKETS"
 )
 
 func init() { reexec.Register(holderName, hold) }
@@ -65,8 +72,11 @@ func receiveHeld(conn *net.UnixConn) (held, error) {
 	return h, nil
 }
 
-// hold is the holder. It ends, and so resets all that it holds, when no worker has come for longPatience.
+// hold is the holder. Actors wait for the next worker without limit, so it ends only once it is empty, or no worker can find it.
 func hold() {
+	path := os.Getenv(holderVariable)
+	own, _ := os.Stat(path) // Nil is the same as no file.
+	continueOnCalls(0)
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM)
 	inherited, err := net.FileListener(os.Stdin)
 	if err != nil {
@@ -76,7 +86,10 @@ func hold() {
 	for first := true; first || len(all) > 0; first = false {
 		_ = l.SetDeadline(time.Now().Add(longPatience)) // It is open.
 		worker, err := l.AcceptUnix()
-		if err != nil {
+		if now, _ := os.Stat(path); err != nil && os.SameFile(own, now) {
+			time.Sleep(flushStep)
+			continue
+		} else if err != nil {
 			return
 		}
 		for _, h := range all {
@@ -96,12 +109,23 @@ func hold() {
 	}
 }
 
+// continueOnCalls has each connection to a listener continue this process, if it is stopped.
+func continueOnCalls(listener uintptr) {
+	for _, set := range [][2]int{{unix.F_SETSIG, int(unix.SIGCONT)}, {unix.F_SETOWN, os.Getpid()}, {unix.F_SETFL, unix.O_ASYNC | unix.O_NONBLOCK}} {
+		if _, err := unix.FcntlInt(listener, set[0], set[1]); err != nil {
+			return
+		}
+	}
+}
+
 // A holder is a worker's link to that process, which it starts when first needed. A nil one holds nothing.
 type holder struct {
 	dir *os.File
 
 	mu   sync.Mutex
 	conn *net.UnixConn
+	// forsaken says that one has been given up, which may yet run and wait at its socket.
+	forsaken bool
 	// all has the worker's own descriptors, for a holder that must be replaced.
 	all map[string]held
 }
@@ -112,7 +136,7 @@ func openHolder(dir string) (_ *holder, found []held, err error) {
 	if h.dir, err = os.Open(dir); err != nil {
 		return nil, nil, err
 	}
-	found, _ = h.connect() // Mostly there is none.
+	found, _ = h.connect(heirTimeout) // Mostly there is none.
 	for _, one := range found {
 		h.all[one.key()] = one
 	}
@@ -124,19 +148,20 @@ func (h *holder) address() *net.UnixAddr {
 	return &net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/%s", h.dir.Fd(), holderSocket)}
 }
 
-func (h *holder) connect() (found []held, err error) {
+func (h *holder) connect(timeout time.Duration) (found []held, err error) {
 	conn, err := net.DialUnix("unixpacket", nil, h.address())
 	if err != nil {
 		return nil, err
 	}
 	for {
-		_ = conn.SetReadDeadline(time.Now().Add(holderTimeout)) // It is open.
+		_ = conn.SetReadDeadline(time.Now().Add(timeout)) // It is open.
 		one, err := receiveHeld(conn)
 		if err != nil {
 			conn.Close()
+			h.forsaken = true
 			return found, err
 		} else if len(one.message) == keySize {
-			h.conn = conn
+			h.conn, h.forsaken = conn, false
 			return found, nil
 		} else if one.fd >= 0 {
 			found = append(found, one)
@@ -144,8 +169,12 @@ func (h *holder) connect() (found []held, err error) {
 	}
 }
 
-func (h *holder) start() error {
-	if err := os.Remove(filepath.Join(h.dir.Name(), holderSocket)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (h *holder) start(timeout time.Duration) error {
+	path, err := filepath.Abs(filepath.Join(h.dir.Name(), holderSocket))
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	l, err := net.ListenUnix("unixpacket", h.address())
@@ -160,13 +189,13 @@ func (h *holder) start() error {
 	}
 	defer listener.Close()
 	cmd := reexec.Command(holderName)
-	cmd.Stdin, cmd.Dir = listener, "/"
+	cmd.Stdin, cmd.Dir, cmd.Env = listener, "/", append(os.Environ(), holderVariable+"="+path)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // and no signal at the worker's death
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	go cmd.Wait() //nolint:errcheck // Its end shows on the connection.
-	if _, err = h.connect(); err != nil {
+	if _, err = h.connect(timeout); err != nil {
 		return err
 	}
 	for _, one := range h.all {
@@ -183,7 +212,7 @@ func (h *holder) sendLocked(one held) error {
 	err := one.send(h.conn)
 	if err != nil {
 		h.conn.Close()
-		h.conn = nil
+		h.conn, h.forsaken = nil, true
 	}
 	return err
 }
@@ -199,7 +228,7 @@ func (h *holder) hold(key string, record []byte, fd int) {
 	if h.sendLocked(h.all[key]) == nil {
 		return
 	}
-	if err := h.start(); err != nil {
+	if err := h.start(holderTimeout); err != nil {
 		slog.Error("connections would not survive a restart of this worker", "error", err)
 	}
 }
@@ -213,7 +242,7 @@ func (h *holder) update(key string, record []byte) {
 	defer h.mu.Unlock()
 	if old, ok := h.all[key]; ok {
 		h.all[key] = held{append([]byte(key), record...), old.fd}
-		_ = h.sendLocked(h.all[key]) // The next hold starts another.
+		_ = h.sendLocked(h.all[key]) // Mend starts another.
 	}
 }
 
@@ -224,7 +253,30 @@ func (h *holder) drop(key string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.all, key)
-	_ = h.sendLocked(held{[]byte(key), -1}) // The next hold starts another.
+	_ = h.sendLocked(held{[]byte(key), -1}) // Mend starts another.
+}
+
+// watch mends it until ctx ends.
+func (h *holder) watch(ctx context.Context) {
+	for timers.Sleep(ctx, time.Second) == nil {
+		h.mend(holderTimeout)
+	}
+}
+
+// mend replaces a holder that has ended or was too slow, if there is anything to hold.
+func (h *holder) mend(timeout time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.all) == 0 && h.forsaken {
+		_ = unix.Unlinkat(int(h.dir.Fd()), holderSocket, 0) // Otherwise the next worker empties it.
+		h.forsaken = false
+	}
+	if len(h.all) == 0 || h.sendLocked(held{make([]byte, keySize), -1}) == nil {
+		return
+	}
+	if err := h.start(timeout); err != nil {
+		slog.Error("connections would not survive a restart of this worker", "error", err)
+	}
 }
 
 // close leaves what is held to the next worker.
@@ -232,9 +284,10 @@ func (h *holder) close() {
 	if h == nil {
 		return
 	}
+	h.mend(heirTimeout)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.conn != nil {
+	if clear(h.all); h.conn != nil {
 		h.conn.Close()
 	}
 	h.dir.Close()

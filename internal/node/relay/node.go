@@ -58,7 +58,7 @@ type Node struct {
 	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
-	// watching counts the goroutines that look after a link.
+	// watching counts the goroutines that look after a link, or the holder.
 	watching sync.WaitGroup
 
 	mu    sync.Mutex
@@ -109,7 +109,9 @@ func Open(config Config) (_ *Node, err error) {
 			n.unclaimed = append(n.unclaimed, c)
 		}
 	}
-	n.recoverLinks(forwarding, namespaces)
+	if n.recoverLinks(forwarding, namespaces); n.holder != nil {
+		n.watching.Go(func() { n.holder.watch(n.ctx) })
+	}
 	if config.Network != nil {
 		config.Network.Intercept(n.intercepted)
 	}

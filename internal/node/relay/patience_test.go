@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,4 +152,16 @@ func TestADurableConnectionThatWasNeverUsedIsSoonGivenUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADurableConnectionThatWasNeverUsedOutlastsAPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, c := durableConn(t, Config{Gateways: func(context.Context) ([]string, bool, error) { return nil, true, nil }},
+			record{Role: inbound, Stream: tunnel.NewStream(tunnel.NewGateway()), Opened: tunnel.Instant{Epoch: 1}})
+		ctx, cancel := context.WithTimeout(t.Context(), longOutage)
+		defer cancel()
+		if _, err := c.awaitPeer(ctx, patience, nil, syscall.ETIMEDOUT); errors.Is(err, errAbandoned) {
+			t.Error(err)
+		}
+	})
 }

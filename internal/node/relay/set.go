@@ -75,8 +75,9 @@ type Set struct {
 
 	// left says that the node has its direct connections. Node.mu guards it.
 	left bool
-	// closing is set by Survey.
-	closing []netip.AddrPort
+	// closing and timedOut are set by Survey.
+	closing  []netip.AddrPort
+	timedOut uint64
 
 	mu      sync.Mutex
 	conns   map[string]*conn
@@ -410,7 +411,9 @@ func (s *Set) Pack() {
 // Survey notes the sockets that the stopped actor had closed, and that have yet to send some bytes.
 // That is slow, so call it beside other work, and let it return before Leave.
 func (s *Set) Survey(netns *os.File) (err error) {
-	s.closing, err = network.Unsent(netns)
+	if s.closing, err = network.Unsent(netns); err == nil {
+		s.timedOut, err = network.TimedOut(netns)
+	}
 	return err
 }
 
