@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,17 +28,22 @@ func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile) error {
 	return h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
 }
 
-// saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store. The files that it leaves
-// unsaved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
+// saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store, and so goes on in the background. The files that are
+// not yet saved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
 func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostFile) error {
 	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.OfferedHostFiles {
 		return in.saveHostFiles(ctx, files)
 	}
-	brief, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	if time.Since(in.lead.storeFailed) > followersRest && in.saveHostFiles(brief, files) != nil {
-		in.lead.storeFailed = time.Now()
+	if len(in.unsavedHostFiles(files)) == 0 || in.lead.savingFiles.Swap(true) {
+		return nil
 	}
+	brief, done := context.WithTimeout(ctx, storePatience)
+	in.running.Go(func() {
+		defer done()
+		defer in.lead.savingFiles.Store(false)
+		_ = in.saveHostFiles(in.ctx, files) // The next cut tries again, and a promotion reports a failure.
+	})
+	<-brief.Done()
 	return nil
 }
 

@@ -52,8 +52,8 @@ type lead struct {
 	inherited atomic.Bool
 	// storedFiles is what storedFilesFile has.
 	storedFiles []string
-	// storeFailed is when the store last did not take a provisional cut's host files in time.
-	storeFailed time.Time
+	// savingFiles says that the host files of a provisional cut are being stored.
+	savingFiles atomic.Bool
 	// emptied is when it last tried to give that room back.
 	emptied time.Time
 
