@@ -17,7 +17,7 @@ A takeover of a marked head records no loss. The source sets the mark only if th
 both err towards a loss. This costs a read and a swap of the head in every move's blackout.
 The tests are `TestAMoveToAWorkerThatHasJustDiedLosesNothing`, `TestAnActorThatHasRunAfterItsMoveIsLostWithItsWorker` and `TestAHandoverIsLostOnlyIfItsTargetMayHaveRunIt`. The simulator checks that nothing runs under the mark.
 
-**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after.
+**Left.** A target that dies between its swap and the thaw cannot be told from one that dies just after: `TestKnownADeathJustBeforeAThawIsToldAsALoss`.
 
 **A handover that the leader finishes** set no mark at first. The source now reports the target's promise with the stuck cut, in a field that 235eed42 ignores, and the leader's swap sets the mark.
 `TestAnotherCanFinishAHandover` has both cases, and the simulator's check covers that swap too.

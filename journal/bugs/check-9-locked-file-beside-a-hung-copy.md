@@ -19,5 +19,5 @@ Starting under another number is what loses a database's writes. The ways to sho
 
 Someone who did not write it read the change to the actor. It compares two locks where it compared one, and no longer has a POSIX lock on its disk, which the engine's tests and the generator do.
 
-**Defined.** The manual says so, and `TestALockedActorWaitsForAHungWorkerOnItsKernel` replaces the script: the actor waits with the file's name in its error, and runs once the hung worker is killed.
+**Defined.** The manual says so, and `TestALockedActorWaitsForAHungWorkerOnItsKernel` replaces the script: the actor waits with the file's name in its error, and runs once the hung worker is killed. `TestKnownALockedActorDoesNotLeaveAHungWorkerOnItsKernel` shows the wait.
 A device number is free only when the last reference to its file system has gone. A stopped process has descriptors on it, and no call closes another process's descriptor without running code in it or ending it.

@@ -46,4 +46,4 @@ For a small command to go before a program of size P in the group, its score mus
 The score belongs to the process and not to a group, so this holds for any values, and for any arrangement of cgroups.
 
 What is left is to change the scores as a shortage nears. But a worker already sheds actors when it sees one coming, so the killer meets only the sudden ones. And the score is state that a program reads and a cut saves. Neither that nor a killer of Stet's own was built.
-The present choice costs reported rollbacks in a host's shortage. The other ends a session for good whenever a command's pool is too large.
+The present choice costs reported rollbacks in a host's shortage: `TestKnownAHostsShortageTakesSmallCommandsFirst`. The other ends a session for good whenever a command's pool is too large.
