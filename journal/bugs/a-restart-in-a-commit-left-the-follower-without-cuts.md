@@ -15,7 +15,7 @@ To resume on the old base alone would void the follower's cut on the new one, an
 **A wrong guess.** The first version took a promotion's packs to be in the store. A small one travels with its swap, so the repetition committed a generation that did not exist. The test's fifth seed showed that, and the copy now has that pack.
 
 **Tests.** `TestTheNextWorkerFinishesASwapThatIsInDoubt` and `TestAnInheritedSwapKeepsItsLabelAndSavesNoMomentOfTheNextWorker`. `TestCutsGoOnWhileASwapIsInDoubt` demanded that no writer resumes there, and now that one knows of the swap.
-On a cluster, the stores were stopped as the worker removed its copy of the base, and the worker was restarted. That is a race, so no test keeps it. Cuts went on each time, and the actor passed its own check and `fsck`, whether its worker then lived or died.
+On a cluster, the stores were stopped as the worker removed its copy of the base, and the worker was restarted. That is a race, so no test keeps it. Before the fix no cut came in three minutes. With it they went on each time, and the actor passed its own check and `fsck`, whether its worker then lived or died.
 
 **Cost.** None unless a swap takes over half a second. The next cut then encodes two more indexes, outside its pause.
 By reading: if the repetition carries a pack and fails unsent, and the dead process's request lands only after that and before the head has gone to the new lease, the next commit is fenced. That is a reported loss.
