@@ -69,3 +69,21 @@ By a third model, in a program of a few lines on Linux 7.3. The worker would clo
 | The same after `no_new_privs` | It works, and the flag cannot be cleared |
 
 So an actor's first sandbox would take `sudo` from all its processes. Not adopted. The rebuild is still the only fix left.
+
+## Restarting the call, and never waiting
+
+A fourth model built two of the ways that had only been reasoned about, each in a small program outside the engine.
+
+**A retry in the C library.** At a process's first notification, the listener makes the instruction after `socket`'s call jump to a test for `EINTR`. That covers the call that is waiting, once it has been taken.
+
+| Under a timer of 1 kHz, on a busy host | Failed as it is | With the retry |
+|---|---|---|
+| One process, 20,000 sockets | 157 | 1 |
+| 3,000 processes, one socket each | 313 | 420 |
+
+So it would nearly pass the known test, and does nothing for an ordinary program, which lists its interfaces once. The patching only lengthens that one wait.
+
+**No `CAP_NET_ADMIN` in a sandbox,** so that no call need wait. A sandbox without it got `EPERM` for a change to its loopback. It then passed its socket to its parent, an ordinary user's process without capabilities.
+That one's `sendmsg` with an address made the change. So this would open all of netlink to every tenant.
+
+Neither was adopted. The rebuild at the first sandbox has still not been built.

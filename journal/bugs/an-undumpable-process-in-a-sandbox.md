@@ -12,3 +12,7 @@ One that had executed outside stays closed. If entering early leaves no order of
 **Test.** `TestProcesses/undumpable` failed before.
 
 **Left,** in `sandbox-root-loses-undumpable-process.sh`. An exec would unshare the pages of a fork. And for those that become undumpable only later, every process of every sandbox would need one. Both err towards less access.
+
+**An exec for every such process** was then built, by noting the namespace for dumpable ones too. The script and the tests of package `nest` passed.
+But a restored child has its parent's namespace for this. A helper that had been forked before its parent's exec, and had made itself undumpable, could be inspected by the sandbox after a restore. Without the change it stays closed.
+That errs towards more access, so it was undone. It would need an order of forks in which each exec falls between the right children.

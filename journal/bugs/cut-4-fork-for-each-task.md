@@ -12,6 +12,7 @@ The index could always say that, so the format is the same. The rounds make the 
 
 **The last resort.** A requested checkpoint, each round of a move or a suspension, and a routine cut after 20 s of failures double their limit until the pause fits, once the throttle has failed. The flush gets up to 10 s. A `pause` event says so.
 By hand, 500 MiB that cannot be tracked were saved about every 23 s, with pauses of 165 to 280 ms. The limit on stopping threads is not raised.
+Such a pause stays a known issue. Keeping to the short limit is what left these actors unsaved, and the throttle has by then been tried on each.
 
 **Cost.** A pause in which a process with relatives has 256 KiB to copy reads their page maps there. Compaction copies a borrowed page once for each space. A page that a fork has moved is not borrowed.
 On a busy machine of 32 cores, the case's program paused for about 20 ms, and for 15 to 75 ms with 2,000 MiB. A pool of 200 forks of 500 MiB paused for at most 77 ms, and was restored in 8 s.

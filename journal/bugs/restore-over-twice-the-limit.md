@@ -43,3 +43,6 @@ Choosing the buffers by their mappings' sizes was out by two pages, so it goes b
 **Cost.** A pool that shares over twice its limit, and loses much of that in the instant after a pause, is paused once more.
 
 **Left.** If the very next trial misses pages too, it guesses as before. Otherwise a large program that forks for each task would never be saved. So a family that does not fit, and is replaced after every pause, can still pass: `TestKnownAFamilyThatKeepsEndingPassesUnweighed`.
+
+**Never to guess** was then tried. A Python parent of 128 MiB, under a limit of 256, kept replacing the oldest of 24 children. One of three requested checkpoints failed with "a family of forks has changed while it was weighed". With the guess all three passed.
+That family fits, and is far commoner than one that does not, so the change was undone.
