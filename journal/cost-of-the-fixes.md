@@ -108,3 +108,18 @@ The same benchmark ran alternately twice more. The second pair is the build befo
 | Median of seconds lost | 2.11, 2.04, 2.47 | 2.50, 2.91, 2.24 | 1.91, 2.09, 1.95 | 2.00, 2.30, 1.97 |
 
 The p99 is the one hot agent's single death, which varies by 4 s within a build. Two of the six runs with these fixes are worse than any without, on an undisturbed machine. So a cost for hot actors is not ruled out, and its cause was not sought. The median is higher in five pairs of six.
+
+## At full size
+
+The reference worker's sixth, with [the manual's command](../docs/performance.md#the-reference-worker) and the store on tmpfs, which is what lets it fit. The builds ran alternately on an otherwise idle machine of 32 cores (AMD EPYC). Every agent found its state right.
+
+| Runs 1, 2, 3 | eef90c09 | 8146840f |
+|---|---|---|
+| p99 of seconds lost | 11.49, 8.96, 6.76 | 10.95, 15.62, 9.23 |
+| The hot agent's, had it died at its oldest cut | 13.68, 11.32, 7.94 | 13.00, 16.50, 9.43 |
+| The hot agent's other death | 5.42, 6.34, 6.68 | 8.33, 7.85, 6.12 |
+| Worst typical agent | 5.69, 8.95, 4.63 | 5.90, 12.01, 6.23 |
+| Median of seconds lost | 4.37, 4.39, 3.35 | 3.97, 4.31, 3.93 |
+| The hot agent's last pause (ms) | 4.3, 8.2, 5.5 | 6.0, 5.7, 6.1 |
+| Longest of all agents' last pauses (ms) | 9.9, 9.2, 18.8 | 9.9, 11.7, 10.0 |
+| Seconds that the cores waited for their host | 49, 10, 5 | 105, 12, 4 |
