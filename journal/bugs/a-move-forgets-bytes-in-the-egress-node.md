@@ -17,4 +17,6 @@ Earlier releases pass over both flags.
 
 **Tests.** `TestBytesThatWaitOnlyInAnEgressNodeAreNotLostUnnoticed` and `TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes`.
 
+**A regression,** found by reading. A takeover forgot that the end had been confirmed, and so took a whole upload for owed until its next session. That confirmation now counts as an answer: `TestAnUploadWhoseEndHasArrivedIsNotOwedAfterATakeover`.
+
 **Cost.** One `ioctl` in the forwarder for each reply, and at most two messages a second to the holder for each busy connection.

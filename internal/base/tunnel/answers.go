@@ -6,7 +6,7 @@ import "context"
 type Answers struct {
 	// Holds is the forwarder's. It reports whether bytes that it has delivered have yet to reach the far end.
 	Holds func() bool
-	// Answered is the worker's. It hears that the far end has spoken, and had the stream up to offset.
+	// Answered is the worker's. It hears that the far end had the stream up to offset when it spoke, or took its end.
 	// A forwarder of version 5 says that of all that it has delivered.
 	Answered func(offset uint64)
 }

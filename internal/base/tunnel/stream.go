@@ -453,9 +453,6 @@ func (s *session) heed(header, data []byte) error {
 	if err := s.end.Discard(acked); err != nil {
 		return fmt.Errorf("%w: %w", ErrReset, err)
 	}
-	if len(data) > 0 && header[1]&flagHolds == 0 && s.answers.Answered != nil {
-		s.answers.Answered(acked)
-	}
 	if kind == kindCover && s.covers {
 		s.covering.cover(offset)
 		kind, offset = kindData, 0
@@ -463,6 +460,9 @@ func (s *session) heed(header, data []byte) error {
 	finished := header[1]&flagFinished != 0
 	if finished {
 		s.end.Flushed()
+	}
+	if s.answers.Answered != nil && (finished || len(data) > 0 && header[1]&flagHolds == 0) {
+		s.answers.Answered(acked)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

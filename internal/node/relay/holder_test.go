@@ -3,7 +3,6 @@ package relay
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -30,7 +29,8 @@ func holderOf(t *testing.T, dir string) int {
 }
 
 func killHolder(t *testing.T, dir string) {
-	for pid := holderOf(t, dir); !errors.Is(unix.Kill(pid, unix.SIGKILL), unix.ESRCH); {
+	p, err := os.FindProcess(holderOf(t, dir))
+	for check(t, err); p.Kill() == nil; {
 		time.Sleep(time.Millisecond)
 	}
 }
