@@ -193,7 +193,7 @@ Each waits out the 5 s of a lease's first grant, within which the earlier restar
 ## A loss that a new leader did not tell of
 
 `TestANewLeaderDatesTheLossOfASuspendedActor` once got a success in place of `aborted`. Rollbacks are dated by the agreed time, which all clusters in that process share and a parallel test puts a day back.
-The tests of that file now run alone, with the same assertions. The cause is inferred, so a fault of the product is not ruled out. No second reader has seen the change.
+The tests of that file now run alone, with the same assertions. That hid [a fault of the product](a-wall-clock-hides-a-rollback.md), which is now fixed. No second reader has seen the change.
 
 ## A day that every cluster lost
 
