@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/token"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -248,4 +249,22 @@ func TestNoActorStartsUnderRulesThatARecoveryHasBroughtBack(t *testing.T) {
 	c.recoverHead(id)
 	must(c.Resume(c.ctx, "a"))(t)
 	equal(t, c.storedHead(id).Spec.Outbound != nil, true)
+}
+
+// A recovery revokes the tokens that the leader cannot name without the store.
+func TestALeaderThatBeganWithoutTheStoreReadsTheTokensUnasked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	_, id, _ := c.tenant("acme")
+	c.kill("c1")
+	var reads atomic.Int64
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == token.Key && reads.Add(1) != 3 {
+			return blob.ErrFull // No read repeats that by itself.
+		}
+		return apply()
+	})
+	c.start("c1")
+	c.eventually("it has tried again", func() bool { return reads.Load() >= 3 })
+	equal(t, must(c.Tokens(c.ctx, ""))(t)[0].Id, id)
 }

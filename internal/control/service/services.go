@@ -119,7 +119,7 @@ func Start(t *leader.Term, config Config) *Services {
 	go room.shedHistory()
 	go room.publishCharges()
 	go room.measureStore()
-	go func() { _, _ = tokens.tokens.List(t.Context()) }() // A recovery of the store revokes the tokens that the leader has not read.
+	go tokens.readAhead()
 
 	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,

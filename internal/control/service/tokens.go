@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -67,6 +68,16 @@ func (svc tokenService) ListTokens(ctx context.Context, req *connect.Request[v1.
 		}
 	}
 	return connect.NewResponse(res), err
+}
+
+// readAhead reads the tokens as soon as the store answers. A recovery revokes those that the leader has not read.
+func (svc tokenService) readAhead() {
+	_ = retry.Do(svc.term.Context(), again, time.Second, func() error { // It fails only with the term.
+		ctx, cancel := context.WithTimeout(svc.term.Context(), storeTimeout)
+		defer cancel()
+		_, err := svc.tokens.List(ctx)
+		return err
+	})
 }
 
 // RevokeToken implements the API.
