@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -131,9 +132,15 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	ctx, heard := t.Context(), make(chan struct{}, 1)
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
+	// A client rightly gives up after 30 s without an answer, and a slow machine can take that long to replace the actor.
+	var outwaited atomic.Bool
+	unanswered := regexp.MustCompile("no answer from|no controller answers|lost the controller")
+	gaveUp := func(err error) bool {
+		return outwaited.Load() && err != nil && (connect.CodeOf(err) == connect.CodeUnavailable || unanswered.MatchString(err.Error()))
+	}
 	refused := func(what string, call func() error) {
 		calls.Go(func() {
-			if err := call(); connect.CodeOf(err) != connect.CodeNotFound {
+			if err := call(); connect.CodeOf(err) != connect.CodeNotFound && !gaveUp(err) {
 				t.Errorf("%s gave %v, want not_found", what, err)
 			}
 		})
@@ -153,13 +160,13 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 			heard <- struct{}{}
 			return nil
 		})
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound && !gaveUp(err) {
 			t.Errorf("a follower of the log got %v", err)
 		}
 	})
 	for _, program := range [][]string{{"python3", "-c", namesakePython}, {"node", "--input-type=module", "-e", namesakeNode}} {
 		calls.Go(func() {
-			if _, err := u.run(ctx, append(append([]string{"STET_API_URL=https://" + link.Addr().String()}, program...), step)...); err != nil {
+			if _, err := u.run(ctx, append(append([]string{"STET_API_URL=https://" + link.Addr().String()}, program...), step)...); err != nil && !gaveUp(err) {
 				t.Error(err)
 			}
 		})
@@ -168,6 +175,7 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	<-heard
 	time.Sleep(5 * time.Second) // The calls must look older than the next actor, even if a repetition is slow to arrive.
 
+	defer time.AfterFunc(25*time.Second, func() { outwaited.Store(true) }).Stop() // Their patience counts from before that sleep.
 	cut := link.mute()
 	stores("resume")
 	u.tenant.Run("rm", "a")
