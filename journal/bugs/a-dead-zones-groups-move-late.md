@@ -6,4 +6,4 @@
 
 **Fix.** They look every 15 s, in their own memory.
 
-**Test.** `TestAMemberIsFoundAwayAfterAboutTenMinutes` checks only the sum of the two periods.
+**Test.** `TestAMemberIsFoundAwayAfterAboutTenMinutes` checks only the sum of the two periods. On a local cluster of six store nodes, the roster changed 10 minutes and 6 s after a zone's death.
