@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,11 @@ func (s *Cache) Take(o *Offer) (missing []string, _ error) {
 	if missing = s.packs.Lacking(o.Packs); len(missing) > 0 {
 		return missing, nil
 	}
+	for _, old := range s.offersLocked() {
+		if len(o.HostFiles) > 0 && len(old.HostFiles) == 0 && old.standsFor(o) {
+			o.fallback = cmp.Or(o.fallback, old)
+		}
+	}
 	if o.Early {
 		s.early = o
 	} else if s.offer = o; s.early != nil && (s.early.Epoch != o.Epoch || s.early.Ran < o.Ran) {
@@ -47,13 +53,47 @@ func (s *Cache) Take(o *Offer) (missing []string, _ error) {
 	return nil, nil
 }
 
+// standsFor reports whether o follows exactly the heads that other does.
+func (o *Offer) standsFor(other *Offer) bool {
+	return o.Node == other.Node && o.Epoch == other.Epoch && o.Generation == other.Generation && o.Base == other.Base && o.Recovery == other.Recovery
+}
+
+// offersLocked returns all the cuts that the cache keeps.
+func (s *Cache) offersLocked() (all []*Offer) {
+	for _, o := range []*Offer{s.offer, s.early} {
+		for ; o != nil; o = o.fallback {
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
+// offerOf returns nil if the cache no longer has p.
+func (s *Cache) offerOf(p heads.Provisional) *Offer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.offersLocked() {
+		if o.Manifest == p.Manifest {
+			return o
+		}
+	}
+	return nil
+}
+
+// Fallback returns an earlier cut that may be adopted in place of p if the store does not take p's host files, or the zero value.
+// Any goroutine may call it.
+func (s *Cache) Fallback(p heads.Provisional) heads.Provisional {
+	if o := s.offerOf(p); o != nil && o.fallback != nil {
+		return o.fallback.Provisional
+	}
+	return heads.Provisional{}
+}
+
 // pinLocked keeps the packs of the offers, and drops the other provisional ones of that epoch.
 func (s *Cache) pinLocked(epoch uint64) {
 	var packs []format.Ref
-	for _, o := range []*Offer{s.offer, s.early} {
-		if o != nil {
-			packs = append(packs, o.Packs...)
-		}
+	for _, o := range s.offersLocked() {
+		packs = append(packs, o.Packs...)
 	}
 	s.packs.Pin(heads.ProvisionalPrefix(s.id, epoch), packs)
 }
@@ -87,8 +127,8 @@ func (s *Cache) HostFiles(p heads.Provisional) map[string]int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	files := map[string]int64{}
-	for _, o := range []*Offer{s.offer, s.early} {
-		if o != nil && (p.Generation == 0 || o.Manifest == p.Manifest) {
+	for _, o := range s.offersLocked() {
+		if p.Generation == 0 || o.Manifest == p.Manifest {
 			maps.Copy(files, o.HostFiles)
 		}
 	}
@@ -115,10 +155,8 @@ func (s *Cache) forget(p heads.Provisional) {
 // Upload verifies and stores the packs of p, so that [heads.Table.Adopt] may follow. The worker must have claimed the head.
 // Like any upload, it leaves the store its margin if it makes the actor larger. Any goroutine may call it.
 func (s *Cache) Upload(ctx context.Context, p heads.Provisional) (stored uint64, _ error) {
-	s.mu.Lock()
-	o := s.offer
-	s.mu.Unlock()
-	if o == nil || o.Manifest != p.Manifest {
+	o := s.offerOf(p)
+	if o == nil {
 		return 0, errNoOffer
 	}
 	stored = uint64(o.size())

@@ -489,6 +489,34 @@ func (p *pair) restart(r *Repo) error {
 	return err
 }
 
+func TestAFollowerKeepsItsLastCutThatNeedsNoHostFile(t *testing.T) {
+	p, fill := newPair(t), uint64(2)
+	cut := func(hostFiles map[string]int64) heads.Provisional {
+		fill++
+		p.write("m", 0, 512, fill)
+		offer := p.spoolCut()
+		offer.HostFiles = hostFiles
+		p.deliver(offer)
+		return p.follower.Fallback(offer.Provisional)
+	}
+	unstored := map[string]int64{"hash": 1}
+	cut(nil)
+	p.save(t)
+	if cut(unstored).Generation > 0 || cut(nil).Generation > 0 {
+		t.Error("a cut falls back to one on another base, or without cause")
+	}
+	cut(nil)
+	want := p.now.clone()
+	cut(unstored)
+	fallback := cut(unstored)
+	p.claim()
+	_, err := p.follower.Upload(bg, fallback)
+	must(t, err)
+	_, err = p.all.Heads.Adopt(bg, "a", 2, successor, fallback)
+	must(t, errors.Join(err, p.all.GC.Sweep(bg, "a")))
+	headHolds(t, p.all, "a", want)
+}
+
 func TestTheNextWorkerRunsAheadWithoutTheStore(t *testing.T) {
 	p := newPair(t)
 	for cut := range uint64(4) {

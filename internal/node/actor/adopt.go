@@ -108,9 +108,22 @@ func (h *Host) Provisional(head heads.Head) heads.Provisional {
 	return heads.Provisional{}
 }
 
-// UploadProvisional is [snapshot.Cache.Upload], and also stores the cut's host files.
-func (h *Host) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) error {
+// UploadProvisional stores a cut, or else its [snapshot.Cache.Fallback], and returns which.
+// The fallback goes first, so that no host file takes its time or its room.
+func (h *Host) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) (heads.Provisional, error) {
 	defer h.scheduler.Restoring()()
+	fallback := h.warmCopyOf(id).cache.Fallback(cut)
+	secured := fallback.Generation > 0 && h.uploadCut(ctx, id, fallback) == nil
+	err := h.uploadCut(ctx, id, cut)
+	if err != nil && secured {
+		slog.Warn("an actor goes on from an earlier cut of its follower's", "id", id, "reason", err)
+		return fallback, nil
+	}
+	return cut, err
+}
+
+// uploadCut is [snapshot.Cache.Upload], and also stores the cut's host files.
+func (h *Host) uploadCut(ctx context.Context, id string, cut heads.Provisional) error {
 	began, cache := time.Now(), h.warmCopyOf(id).cache
 	hostFiles := cache.HostFiles(cut) // If that cut is gone, its upload fails.
 	group, ctx := errgroup.WithContext(ctx)

@@ -21,7 +21,7 @@ const (
 	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
-	// Upload stores the packs of Cut, for a head that has been claimed.
+	// Upload stores the packs of Cut, for a head that has been claimed. It may return an earlier cut that follows the same head, which it has stored instead.
 	Upload StepKind = "upload"
 	// Adopt commits Cut for Owner in Epoch, and Forgo rules that out. Each returns the head as whichever came first has left it.
 	Adopt StepKind = "adopt"
@@ -97,7 +97,7 @@ type Step struct {
 type Result struct {
 	Head heads.Head
 	Cut  heads.Kept
-	// Provisional is zero unless a Read has found one.
+	// Provisional is zero unless a Read has found one, or an Upload has stored it.
 	Provisional heads.Provisional
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.

@@ -26,7 +26,7 @@ type provisionalHost interface {
 	TakeHostFile(hash string, content io.Reader, size int64) error
 	TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error)
 	Provisional(head heads.Head) heads.Provisional
-	UploadProvisional(ctx context.Context, id string, cut heads.Provisional) error
+	UploadProvisional(ctx context.Context, id string, cut heads.Provisional) (heads.Provisional, error)
 }
 
 // provisional returns nil if the worker's host is a stand-in.

@@ -77,7 +77,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 			res.Provisional = host.Provisional(res.Head)
 		}
 	case life.Upload:
-		res.Err = l.worker.provisional().UploadProvisional(ctx, s.ID, s.Cut)
+		res.Provisional, res.Err = l.worker.provisional().UploadProvisional(ctx, s.ID, s.Cut)
 	case life.Adopt:
 		res.Head, res.Err = repo.Heads.Adopt(ctx, s.ID, s.Epoch, s.Owner, s.Cut)
 	case life.Forgo:
