@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -30,6 +31,8 @@ type nodeService struct {
 	config Config
 	// removalsChanged tells of a store node whose removal has begun.
 	removalsChanged chan struct{}
+	// revoking has a key for each role.
+	revoking *keylock.Map
 }
 
 // ListNodes implements the API.

@@ -27,6 +27,13 @@ func (svc nodeService) Revoke(ctx context.Context, req *connect.Request[v1.Revok
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return once(ctx, svc.term, req.Msg, func(*request.Attempt) (*v1.RevokeResponse, error) {
+		if role == pki.Controller || role == pki.Store { // Each check of a quorum must see the last revocation.
+			end, err := svc.revoking.Lock(ctx, string(role))
+			if err != nil {
+				return nil, err
+			}
+			defer end()
+		}
 		var err error
 		switch role {
 		case pki.Controller:

@@ -109,7 +109,7 @@ func Start(t *leader.Term, config Config) *Services {
 	lifecycle := lifecycleService{t, repo, describer, losses, quotas}
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
 	images := imageService{t, repo, clients, quotas}
-	nodes := nodeService{t, config, make(chan struct{}, 1)}
+	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
 	creator := createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
