@@ -12,6 +12,8 @@
 
 **Tests.** `TestAnExitIsNoSuccessIfLastBytesAreLostAfterAHandover`. Its controls are `TestAnExitIsASuccessIfADrainedHostHasSentTheLastBytes` and `TestAnExitWaitsForTheLastBytesThatAMoveLeftBehind`.
 
+**A regression,** found by a model as tester. A forced drain can give the sockets up before the worker's first look at them, and the receipt then called bytes lost that had all arrived. The worker now takes a last look: `TestBytesThatHadLeftBeforeTheFirstLookAreNotGivenUp`.
+
 **Cost.** A last cut reads `sockstat`, as other cuts do, and walks the TCP table if that counts a socket which nobody holds. A handover that leaves such bytes leaves one small object in the store for good. An exit waits 30 s if the old worker has died.
 
 **Limit.** A socket that its far end resets, or that the kernel gives up while the worker has its lease, counts as sent, as on any host.

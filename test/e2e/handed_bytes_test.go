@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -159,15 +160,38 @@ func TestBytesThatWaitOnlyInAnEgressNodeAreNotLostUnnoticed(t *testing.T) {
 	}
 }
 
-func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
+// runFiller runs a closer that keeps its connection open until the file close is there.
+func runFiller(t *testing.T, c *localtest.Cluster) {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8009))
 	const later = "print('full')\nwhile not os.path.exists('close'): time.sleep(0.05)\nfor s in echo"
 	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", strings.Replace(closer, "for s in echo", later, 1), "1")
 	acceptAll(t, l, 1)
 	awaitOutput(c, "full")
+}
+
+func TestASuspensionFailsNoExitForASocketThatWasOpen(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	runFiller(t, c)
+	runSteps(c, "suspend a; resume a; exec a -- touch close")
+	expectExit(t, c, "a", 0)
+}
+
+func TestAnExitIsNoSuccessIfItsEgressNodeStaysOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	runCloser(t, c, 1, "--durable-connections")
+	egress := c.Node("egress-1").Pid
+	must(t, syscall.Kill(egress, syscall.SIGSTOP))
+	defer func() { must(t, syscall.Kill(egress, syscall.SIGCONT)) }()
+	expectExit(t, c, "a", 74)
+}
+
+func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
+	runFiller(t, c)
 	runSteps(c, "move a; exec a -- touch close")
 	awaitOutput(c, "closed")
 	c.Run("node", "drain", "worker-1", "--force", "--timeout=1s")

@@ -81,7 +81,7 @@ func (c *capture) saveStreams() error {
 	for _, t := range c.tcp {
 		switch {
 		case t.info.State == closed:
-		case t.outside && t.Phase == Ended, t.Phase == Paired && c.relayed[t.Peer].Note != nil:
+		case t.outside && t.Phase == Ended, t.Phase == Direct, t.Phase == Paired && c.relayed[t.Peer].Note != nil:
 			held[t.tuple()] = t
 		case t.outside && t.Phase == Refused, t.Phase == Connecting:
 			again := t.copyAs(Connecting)

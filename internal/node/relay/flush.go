@@ -68,6 +68,15 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 	return err
 }
 
+// GiveUp follows the last Flush. The bytes that wait for a forwarder which is out of reach end with the instance.
+func (s *Set) GiveUp() {
+	for _, c := range s.list() {
+		if c.waiting.Load() {
+			s.strand(c)
+		}
+	}
+}
+
 // Overdue returns the connections whose durable replies were waiting for a commit when Flush gave up, or nil.
 func (s *Set) Overdue() *Backlog {
 	conns := slices.DeleteFunc(s.list(), func(c *conn) bool { return c.held == nil || !c.held.overdue.Load() })

@@ -94,7 +94,7 @@ func (n *Node) forward(s *Set, netns *os.File, carry *sockets.Carry, moved bool)
 		k.closing = carry.Behind
 	}
 	if len(carry.Behind) > 0 {
-		k.receipt.key = carry.Receipt
+		k.receipt = receipt{key: carry.Receipt, timedOut: s.timedOut}
 	}
 	if s.left = true; err == nil {
 		err = n.config.Fence.AdmitLink(k.name, k.link, n.lease)
@@ -147,9 +147,9 @@ func (n *Node) recoverLinks(conns []*conn, namespaces map[string]held) {
 		netns := os.NewFile(uintptr(h.fd), name)
 		if k := found[name]; k != nil {
 			r, _ := decode(h.message[keySize:]) // Open has read it.
-			k.netns, k.netnsKey, k.receipt.key = netns, h.key(), r.Receipt
+			k.netns, k.netnsKey, k.receipt = netns, h.key(), receipt{key: r.Receipt, timedOut: r.TimedOut}
 			k.closing, _ = network.Unsent(netns)                                          // The next look logs a failure.
-			if count, err := network.TimedOut(netns); err != nil || count != r.TimedOut { // The fence has been closed for long.
+			if !k.receipt.noneTimedOut(netns) {
 				k.receipt.abandon(n)
 			}
 			if len(k.closing) == 0 && k.receipt.key != "" {
@@ -241,9 +241,10 @@ func (n *Node) stillClosing(k *keptLink) bool {
 	abandoned := k.abandoned
 	n.mu.Unlock()
 	if abandoned {
+		k.receipt.sent = k.receipt.sent || err == nil && unsentOf(closing) == 0 && k.receipt.noneTimedOut(k.netns)
 		k.receipt.abandon(n)
 	} else if sound {
-		k.receipt.update(n, closing)
+		k.receipt.update(n, unsentOf(closing))
 	}
 	n.mu.Lock()
 	if k.abandoned {

@@ -2,10 +2,12 @@ package relay
 
 import (
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -18,19 +20,30 @@ type receipt struct {
 	key string
 	// sent says that their bytes have been seen to leave.
 	sent bool
+	// timedOut is as in the namespace's record.
+	timedOut uint64
 	// unsent is the count that was last stored, and storedAt when.
 	unsent   uint64
 	storedAt time.Time
 }
 
-// update takes what each socket has yet to send.
-func (r *receipt) update(n *Node, closing map[[2]netip.AddrPort]uint32) {
-	var unsent uint64
+// unsentOf adds up what closed sockets have yet to send.
+func unsentOf(closing map[[2]netip.AddrPort]uint32) (unsent uint64) {
 	for _, bytes := range closing {
 		if bytes > sockets.Goodbye {
 			unsent += uint64(bytes)
 		}
 	}
+	return unsent
+}
+
+// noneTimedOut reports whether no socket has vanished for want of an answer, as it would behind a closed fence.
+func (r *receipt) noneTimedOut(netns *os.File) bool {
+	count, err := network.TimedOut(netns)
+	return err == nil && count == r.timedOut
+}
+
+func (r *receipt) update(n *Node, unsent uint64) {
 	r.sent = unsent == 0
 	due := r.key != "" && (r.sent || unsent != r.unsent && time.Since(r.storedAt) > receiptStep)
 	if !due || n.config.PutReceipt(n.ctx, r.key, heads.Receipt{Unsent: unsent, Sent: r.sent}) != nil {

@@ -17,6 +17,11 @@ func (l *lives) flushAll(ctx context.Context, r *running) {
 	if in, ok := r.Instance.(cutter); ok {
 		defer in.AwaitReceipts(ctx)
 	}
+	defer func() {
+		if ctx.Err() == nil {
+			r.connections.GiveUp()
+		}
+	}()
 	r.flush(ctx)
 	for range outages {
 		if r.connections.Overdue() == nil {
