@@ -148,7 +148,7 @@ func (n *Node) recoverLinks(conns []*conn, namespaces map[string]held) {
 		if k := found[name]; k != nil {
 			r, _ := decode(h.message[keySize:]) // Open has read it.
 			k.netns, k.netnsKey, k.receipt = netns, h.key(), receipt{key: r.Receipt, timedOut: r.TimedOut}
-			k.closing, _ = network.Unsent(netns)                                          // The next look logs a failure.
+			k.closing, _ = network.Unsent(netns) // The next look logs a failure.
 			if !k.receipt.noneTimedOut(netns) {
 				k.receipt.abandon(n)
 			}
