@@ -175,7 +175,7 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	<-heard
 	time.Sleep(5 * time.Second) // The calls must look older than the next actor, even if a repetition is slow to arrive.
 
-	defer time.AfterFunc(25*time.Second, func() { outwaited.Store(true) }).Stop() // Their patience counts from before that sleep.
+	silence := time.AfterFunc(25*time.Second, func() { outwaited.Store(true) }) // Their patience counts from before that sleep.
 	cut := link.mute()
 	stores("resume")
 	u.tenant.Run("rm", "a")
@@ -188,6 +188,7 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 		}
 		u.AwaitReady()
 	}
+	silence.Stop()
 	cut()
 	calls.Wait()
 	if left := sh("ls"); left != "" {
