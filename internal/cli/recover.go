@@ -42,7 +42,7 @@ after the copies were made:
     quotas, or a new API token. A revoked token stays so. If the controllers
     cannot say which those are, all tokens are revoked.
   - An update or a suspension stands if the controllers have kept their data.
-    But an actor that has gone back to before its sharing is no longer shared.
+    But a template that has gone back to before an update is no longer shared.
 
 A running actor carries on if its head agrees with it, or has nothing whole to go
 back to, and saves again what the store has lost of it. Any other whose head is in

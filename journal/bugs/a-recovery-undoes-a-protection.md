@@ -6,7 +6,11 @@
 |---|---|---|---|
 | An admin had deleted a secret and then shared the actor. Afterwards tenants' copies had the secret | The leader put every lost update back, the sharing too | An actor stays shared only if its head and the index agree on that | `TestARecoverySharesNoStateFromBeforeTheSharing` |
 | Actors with `--outbound none` reached the outside for some seconds | They started from their old heads before the leader's next look for a recovery | The scheduler's read of a head puts lost updates back first | `TestNoActorStartsUnderRulesThatARecoveryHasBroughtBack` |
+| A second tester: actors that carried on got their old rules back, until their next commit | A worker follows its instance's head, and the leader did not tell it when it had mended that | A worker by itself takes no limits from a head out of which a recovery has taken its last update. The leader tells it of the mended one | `TestOnlyAHeadThatARecoveryHasTakenBackHasOlderLimits`, `TestAnInstanceHearsOfTheLimitsThatTheLeaderPutsBack` |
+| The same: a sharing was withdrawn and made anew, and the first came back | Head and index agreed | A head that lacks the actor's last update is not shared | `TestARecoverySharesNoStateThatWasWithdrawn` |
 
-Both tests fail without the fix, and the tester's scripts pass with it.
+The testers' scripts pass with the fixes.
 
-**Cost.** The admin must share such a template again. The first start of an actor whose update was lost takes a read and a swap more.
+**Left.** An actor that moves, or whose worker restarts, between the recovery and the leader's look at its head has its old limits until that look. `TestKnownAMoveJustAfterARecoveryTakesOlderRules` shows the first. A read of the head by the leader before each move would close that; it was not built.
+
+**Cost.** The admin must share such a template again, also one whose last update had failed. The first start of an actor whose update was lost takes a read and a swap more.

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/token"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -267,4 +268,41 @@ func TestALeaderThatBeganWithoutTheStoreReadsTheTokensUnasked(t *testing.T) {
 	c.start("c1")
 	c.eventually("it has tried again", func() bool { return reads.Load() >= 3 })
 	equal(t, must(c.Tokens(c.ctx, ""))(t)[0].Id, id)
+}
+
+func TestARecoverySharesNoStateThatWasWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := must(c.Suspend(c.ctx, "a"))(t).Id
+	share := func(on bool) { must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: &on}))(t) }
+	share(true)
+	takeBack := c.keep("heads/" + id)
+	share(false)
+	share(true)
+	takeBack()
+	c.recoverHead(id)
+	c.announceRecovery()
+	c.eventually("it is private", func() bool { return !c.inspect("a").Shared && !c.storedHead(id).Spec.Shared })
+}
+
+func TestAnInstanceHearsOfTheLimitsThatTheLeaderPutsBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	id := c.loseRules("a")
+	var told atomic.Bool
+	c.nodes["w1"].host.beforeResize.Store(new(func() { told.Store(true) }))
+	c.announceRecovery()
+	c.eventually("its worker is told", told.Load)
+	equal(t, c.storedHead(id).Spec.Outbound != nil, true)
+}
+
+// loseRules gives a running actor outbound rules, and has a recovery take those out of its head. It returns its ID.
+func (c *cluster) loseRules(name string) string {
+	id := must(c.Update(c.ctx, &v1.UpdateRequest{Name: name, Outbound: &v1.Outbound{}}))(c.t).Id
+	table := snapshot.NewRepo(c.store).Heads
+	must(table.Respec(c.ctx, id, func(h heads.Head) (spec.Actor, error) { h.Spec.Outbound = nil; return h.Spec, nil }))(c.t)
+	must(table.Mark(c.ctx, id, "recovery"))(c.t)
+	return id
 }

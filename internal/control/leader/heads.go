@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,7 +116,8 @@ func (hs *Heads) Spec(h heads.Head) spec.Actor {
 	hs.t.look(func(now time.Duration) {
 		if v, ok := hs.t.sched.View(now, h.ID); ok && v.Phase != "" && v.Phase != placement.Removed {
 			a.Ports, a.Lifetime, a.Expires = v.Spec.Ports, v.Spec.Lifetime, v.Spec.Expires
-			a.Shared = a.Shared && v.Spec.Shared // A head from before the sharing may have what was deleted for that.
+			// A head from before the sharing may have what was deleted for that, and any update that it lacks may be the sharing.
+			a.Shared = a.Shared && v.Spec.Shared && (v.Update == "" || len(h.Updates) == 0 || slices.Contains(h.Updates, v.Update))
 			a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
 			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}

@@ -9,7 +9,11 @@ import (
 	"log/slog"
 	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/index"
@@ -77,6 +81,7 @@ func (hs *Heads) mendSpec(ctx context.Context, id string) (heads.Head, error) {
 		h, err = hs.t.config.Repo.Heads.Respec(ctx, id, func(h heads.Head) (spec.Actor, error) {
 			return hs.Spec(h), hs.t.Sync(ctx) // A leader that has been replaced must not undo its successor's update.
 		})
+		go hs.applyLimits(id) // A swap that has failed may have landed.
 	}
 	hs.t.Update(func(tx Tx) {
 		if v, _ := tx.Actor(id); err == nil && v.Spec.Shared && !h.Spec.Shared {
@@ -86,6 +91,25 @@ func (hs *Heads) mendSpec(ctx context.Context, id string) (heads.Head, error) {
 		}
 	})
 	return h, err
+}
+
+// applyLimits has an actor's instance, if any, read its limits again. It may have moved, or its worker restarted, while its head had older ones.
+func (hs *Heads) applyLimits(id string) {
+	ctx, cancel := context.WithTimeout(hs.t.ctx, time.Minute)
+	defer cancel()
+	_ = retry.Do(ctx, again, 5*time.Second, func() error { // Otherwise its next commit tells it.
+		v, err := hs.t.Watch(ctx, id, Settled)
+		if err != nil {
+			return retry.Stop(err)
+		} else if v.Address == "" {
+			return nil
+		}
+		if h, err := hs.Stored(ctx, id); err != nil || hs.lacksUpdate(h) { // The next swap comes here again.
+			return err
+		}
+		_, err = hs.t.config.Clients.Worker(v.Address).Resize(ctx, connect.NewRequest(&v1.ResizeRequest{Id: id}))
+		return err
+	})
 }
 
 func (hs *Heads) lacksUpdate(h heads.Head) bool {

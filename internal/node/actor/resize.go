@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +31,24 @@ type sizing struct {
 	member   *share.Member
 	wanted   share.Limits
 	outbound *spec.Outbound
+	// update is the last in the head that those are from, if any, and recovery is that head's.
+	update, recovery string
+}
+
+// noteSource takes the head whose limits the instance has.
+func (s *sizing) noteSource(h heads.Head) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.update, s.recovery = "", h.Recovery; len(h.Updates) > 0 {
+		s.update = h.Updates[len(h.Updates)-1]
+	}
+}
+
+// newerThan reports whether a recovery has taken the instance's limits out of a head. The leader puts them back.
+func (s *sizing) newerThan(h heads.Head) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.update != "" && h.Recovery != s.recovery && !slices.Contains(h.Updates, s.update)
 }
 
 // surplus returns how much of its present limit an instance needs beyond the wanted one.
@@ -53,6 +72,10 @@ func (in *parts) firstLimits() share.Limits {
 
 // Resize gives the instance the limits that its head has. It returns [heads.ErrFenced] if that names another.
 func (in *parts) Resize(ctx context.Context) error {
+	return in.resizeUnless(ctx, func(heads.Head) bool { return false })
+}
+
+func (in *parts) resizeUnless(ctx context.Context, outdated func(heads.Head) bool) error {
 	in.sizing.reading.Lock()
 	defer in.sizing.reading.Unlock()
 	head, err := in.host.repo.Heads.Get(ctx, in.ID())
@@ -60,7 +83,10 @@ func (in *parts) Resize(ctx context.Context) error {
 		return err
 	} else if !head.Owned() || head.Epoch != in.record.Epoch {
 		return heads.ErrFenced
+	} else if outdated(head) {
+		return nil
 	}
+	in.sizing.noteSource(head)
 	return in.resize(head.Spec)
 }
 
@@ -104,6 +130,10 @@ func (in *parts) approach(wanted int64) error {
 // keepLimits finishes a change that was left half done: by an actor that had grown meanwhile, or by a leader that died.
 func (in *saver) keepLimits() {
 	const every, patience = 2 * time.Second, 5 * time.Second
+	if in.sizing.reading.Lock(); in.sizing.update == "" { // Or else a Resize has come first.
+		in.sizing.noteSource(in.writer.Load().Head())
+	}
+	in.sizing.reading.Unlock()
 	for seen := (spec.Actor{}); timers.Sleep(in.ctx, every) == nil; {
 		in.sizing.mu.Lock()
 		wanted, outbound := in.sizing.wanted, in.sizing.outbound
@@ -114,7 +144,7 @@ func (in *saver) keepLimits() {
 			seen = committed
 		} else if limitsOf(committed) != limitsOf(seen) || !committed.Outbound.Equal(seen.Outbound) {
 			ctx, cancel := context.WithTimeout(in.ctx, patience)
-			if in.Resize(ctx) == nil {
+			if in.resizeUnless(ctx, in.sizing.newerThan) == nil {
 				seen = committed
 			}
 			cancel()
