@@ -150,6 +150,19 @@ func TestAWaitThatHasBeenStoppedTwiceOutlastsAMove(t *testing.T) {
 	out.Succeed()
 }
 
+// That is where strace -p leaves a sleep.
+func TestATracedThreadThatSleepsInARestartedCallOutlastsAMove(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopped_twice.c", "traced", "asleep")
+	out.Expect("ready\n")
+	a.Cut()
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestACutWaitsOutATracedThreadThatIsAboutToRestartACall(t *testing.T) {
 	t.Parallel()
 	needKernel(t)

@@ -105,3 +105,9 @@ func TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6(t *testing.T) {
 	}
 	must(t, a.Tree.Restore(t.Context(), a.Last.State, a.Store))
 }
+
+func TestKnownAThreadThatItsDebuggerHoldsAtItsJobsStopIsNotSaved(t *testing.T) {
+	a := enginetest.New(t)
+	a.StartC("testdata/debugged_jobs.c", "held", "attach").Expect("ready\n")
+	a.Cut()
+}

@@ -11,3 +11,6 @@ Earlier workers would lose step at that attach, so such a cut needs version 6.
 **Cost.** A few more reads of the kernel's memory and one of `/proc`, for each traced thread in a pause.
 
 **Tests.** `TestJobControlUnderADebuggerIsSaved`, `TestGDBKeepsAStoppedProgramThatItHasContinued` and `TestAStoppedProcessThatItsDebuggerHasLedToACallIsSaved`, the former known test, failed before.
+
+**Open,** from another model as tester: such a process is still not saved before that `continue`, while gdb holds it at the job's stop itself. `TestKnownAThreadThatItsDebuggerHoldsAtItsJobsStopIsNotSaved` shows it.
+That stop cannot yet be made again. By reading, an attach reaches it only with a `SIGSTOP` pending, and to deliver that one begins a new stop for the thread's siblings. No fix was tried.

@@ -10,3 +10,11 @@ A thread that `strace` held at the entry of `restart_syscall` was saved as it wa
 **Cost.** One read of the kernel's memory for such a thread. As after a first stop, its timeout counts from the first cut that finds it stopped, so the wait can end late.
 
 **Tests.** `TestAWaitThatHasBeenStoppedTwiceOutlastsAMove`, with ten waits, and `TestACutWaitsOutATracedThreadThatIsAboutToRestartACall` fail without their halves of the fix.
+
+## A sleep that `strace -p` has attached to
+
+**Found by** a model as tester. Every checkpoint failed with "is restarting a call" until the sleep ended, before this fix too.
+
+**Cause.** The attach turns the call into `restart_syscall`. A loan switches the thread several times, so the cut did not trust what it had seen of the sleep.
+
+**Fix.** The same reading of the kernel serves any traced thread. `TestATracedThreadThatSleepsInARestartedCallOutlastsAMove` failed before.

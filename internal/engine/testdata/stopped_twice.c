@@ -1,5 +1,5 @@
 // Each child is stopped twice in a long wait, and must be in that wait again after the test has answered.
-// With an argument, a debugger then holds it at the entry of restart_syscall.
+// With an argument, a debugger then holds it at the entry of restart_syscall. With two, it lets it sleep there.
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/ptrace.h>
@@ -45,10 +45,14 @@ int main(int argc, char **argv) {
 		if (argc == 1) continue;
 		CHECK(!ptrace(PTRACE_SEIZE, child, 0, 0) && waitpid(child, NULL, 0) == child);
 		CHECK(!ptrace(PTRACE_SYSCALL, child, 0, 0) && waitpid(child, NULL, 0) == child);
+		if (argc == 2) continue;
+		CHECK(!ptrace(PTRACE_DETACH, child, 0, 0) && !kill(child, SIGCONT));
+		await_sleep(child);
+		CHECK(!ptrace(PTRACE_SEIZE, child, 0, 0));
 	}
 	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n');
 	for (int i = 0; i < CALLS; i++) {
-		CHECK(!kill(children[i], SIGCONT) && (argc == 1 || !ptrace(PTRACE_DETACH, children[i], 0, 0)));
+		if (argc < 3) CHECK(!kill(children[i], SIGCONT) && (argc == 1 || !ptrace(PTRACE_DETACH, children[i], 0, 0)));
 		await_sleep(children[i]);
 		CHECK(!kill(children[i], SIGKILL));
 	}

@@ -177,7 +177,7 @@ func (t *Thread) KeepDeadline(n Nap) {
 			original = n.call
 		}
 		seen := t.JobStopped || n.Lasted(t.Switches)
-		if original == 0 && seen {
+		if original == 0 && (seen || t.Debugged) { // No nap lasts through a loan.
 			original = t.readRestartBlock()
 		}
 		if original == 0 {
