@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -172,6 +173,23 @@ func TestACutWaitsOutATracedThreadThatIsAboutToRestartACall(t *testing.T) {
 	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) {
 		t.Errorf("the cut gave %v", err)
 	}
+	out.Send("\n")
+	out.Succeed()
+}
+
+// The freezer stands in for a quota that the actor has used up.
+func TestASlowDebuggerGetsItsThreadsBack(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopping_job.c")
+	out.Expect("ready\n")
+	a.Hold()
+	must(t, a.TryRestore())
+	freezer, thawed := a.Sandbox.Cgroup().UnifiedPath()+"/cgroup.freeze", make(chan error)
+	must(t, os.WriteFile(freezer, []byte("1"), 0))
+	time.AfterFunc(time.Second, func() { thawed <- os.WriteFile(freezer, []byte("0"), 0) })
+	must(t, errors.Join(a.Tree.Resume(), <-thawed))
 	out.Send("\n")
 	out.Succeed()
 }

@@ -126,7 +126,7 @@ func (s *stopper) borrow(tid pidns.HostPID, debugger *Thread) (err error) {
 	if err != nil {
 		return err
 	}
-	s.loans = append(s.loans, l)
+	s.owe(l)
 	if err := l.detachParked(parked, stray); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Group struct {
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
 	woken   atomic.Bool // A sleeper has been stopped, and may have run before that.
 
+	indebted atomic.Bool // It has had a loan.
+
 	sleepers  []*Thread     // Those that the stop has left alone.
 	untouched bool          // They were all of its threads.
 	calmUntil time.Duration // It counts on the pause to be over by then, on the caller's monotonic clock.

@@ -296,6 +296,14 @@ func (t *Thread) follow(request int, wanted func(ptrace.Event) bool) (ptrace.Eve
 	}
 }
 
+// patience returns how long a call may take after the group's context has ended. To give one up can cost a tree with loans its life.
+func (g *Group) patience() time.Duration {
+	if g.indebted.Load() {
+		return callLimit
+	}
+	return callPatience
+}
+
 // await waits for the running thread's next stop. If that takes too long, it leaves the
 // thread to find its own way back.
 func (t *Thread) await() (ptrace.Event, error) {
@@ -312,7 +320,7 @@ func (t *Thread) await() (ptrace.Event, error) {
 			return e, hostproc.ErrGone
 		case e.IsStop():
 			return e, nil
-		case b.Elapsed() > callPatience && g.ctx.Err() != nil:
+		case b.Elapsed() > g.patience() && g.ctx.Err() != nil:
 			err = g.ctx.Err()
 			if status, _ := hostproc.ReadStatus(t.Tid); b.Elapsed() > callLimit && status.State == 'S' {
 				err = fmt.Errorf("%w: %w", ErrBlocked, err)

@@ -35,8 +35,13 @@ var watchRegisters = [...]int{0, 1, 2, 3, 6, 7}
 // Owe has a thread from [Thread.Clone] traced by another, as d says, from the group's release on.
 // programs are those of its own seccomp filters.
 func (t *Thread) Owe(debugger *Thread, d *Debugging, programs [][]byte) {
-	g := t.Process.group
-	t.Debug, g.loans = d, append(g.loans, &loan{Thread: t, debugger: debugger, filters: programs})
+	t.Debug = d
+	t.Process.group.owe(&loan{Thread: t, debugger: debugger, filters: programs})
+}
+
+func (g *Group) owe(l *loan) {
+	g.loans = append(g.loans, l)
+	g.indebted.Store(true)
 }
 
 // request returns a ptrace request of the debugger's for the thread.
