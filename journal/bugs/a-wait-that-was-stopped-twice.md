@@ -18,3 +18,5 @@ A thread that `strace` held at the entry of `restart_syscall` was saved as it wa
 **Cause.** The attach turns the call into `restart_syscall`. A loan switches the thread several times, so the cut did not trust what it had seen of the sleep.
 
 **Fix.** The same reading of the kernel serves any traced thread. `TestATracedThreadThatSleepsInARestartedCallOutlastsAMove` failed before.
+
+**Left.** A traced thread's timeout counts from the first cut that finds it. With moves, a sleep of 16 s took 19.3 s after `strace -p`, and 19.7 s under plain `strace`.
