@@ -160,11 +160,11 @@ func TestBytesThatWaitOnlyInAnEgressNodeAreNotLostUnnoticed(t *testing.T) {
 	}
 }
 
-// runFiller runs a closer that keeps its connection open until the file close is there.
-func runFiller(t *testing.T, c *localtest.Cluster) {
+// runFiller runs a closer that keeps its connection open until the file close is there, and then runs a statement.
+func runFiller(t *testing.T, c *localtest.Cluster, statement string) {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8009))
-	const later = "print('full')\nwhile not os.path.exists('close'): time.sleep(0.05)\nfor s in echo"
+	later := "print('full')\nwhile not os.path.exists('close'): time.sleep(0.05)\n" + statement + "\nfor s in echo"
 	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", strings.Replace(closer, "for s in echo", later, 1), "1")
 	acceptAll(t, l, 1)
 	awaitOutput(c, "full")
@@ -173,7 +173,7 @@ func runFiller(t *testing.T, c *localtest.Cluster) {
 func TestASuspensionFailsNoExitForASocketThatWasOpen(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1", "--lease=5s")
-	runFiller(t, c)
+	runFiller(t, c, "assert all[0].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)")
 	runSteps(c, "suspend a; resume a; exec a -- touch close")
 	expectExit(t, c, "a", 0)
 }
@@ -191,7 +191,7 @@ func TestAnExitIsNoSuccessIfItsEgressNodeStaysOutOfReach(t *testing.T) {
 func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2", "--lease=5s", "--direct")
-	runFiller(t, c)
+	runFiller(t, c, "")
 	runSteps(c, "move a; exec a -- touch close")
 	awaitOutput(c, "closed")
 	c.Run("node", "drain", "worker-1", "--force", "--timeout=1s")
