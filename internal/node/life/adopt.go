@@ -146,10 +146,10 @@ func (a *adoption) upload(claimed heads.Head) {
 	}
 	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
 		a.afterRebuild(func() {
+			if r.Provisional.Generation > 0 {
+				a.cut = r.Provisional
+			}
 			if r.Err == nil {
-				if r.Provisional.Generation > 0 {
-					a.cut = r.Provisional
-				}
 				a.settle(Step{Kind: Adopt})
 			} else {
 				a.runFrom(claimed)
