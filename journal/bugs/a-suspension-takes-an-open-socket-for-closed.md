@@ -6,4 +6,6 @@
 
 **Fix.** It has them.
 
+**Cost.** The mistake also failed a program that never reads that error. Its loss now [goes unnoticed](two-edges-of-the-exit-code-for-last-bytes.md), as after a failover.
+
 **Test.** `TestASuspensionFailsNoExitForASocketThatWasOpen`.

@@ -77,8 +77,9 @@ func TestAnExitWaitsForTheLastBytesThatAMoveLeftBehind(t *testing.T) {
 			c := localtest.Start(t, "--workers=2", "--lease=5s", direct)
 			far := runCloser(t, c, 1)[0]
 			runSteps(c, "move a; fork a b")
-			_, _ = c.Try("exec", "a", "--", "touch", "go") // The program may exit first.
 			expectExit(t, c, "b", 0)
+			_, _ = c.Try("exec", "a", "--", "touch", "go") // The program may exit first.
+			time.Sleep(time.Second)
 			takeUpload(t, far)
 			expectExit(t, c, "a", 0)
 		})
