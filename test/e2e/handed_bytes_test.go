@@ -106,12 +106,12 @@ s.close()
 print("closed")
 while not os.path.exists("go"): time.sleep(0.05)`
 
-// waitsInEgress reports whether the egress node has bytes for port 8000 that a closed window holds back.
+// waitsInEgress reports whether the egress node has bytes for port 8000 that are not acknowledged.
 func waitsInEgress(t *testing.T, pid int) bool {
 	table, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/tcp", pid))
 	must(t, err)
 	for line := range strings.Lines(string(table)) {
-		if f := strings.Fields(line); strings.HasSuffix(f[2], ":1F40") && strings.HasPrefix(f[5], "04:") {
+		if f := strings.Fields(line); strings.HasSuffix(f[2], ":1F40") && !strings.HasPrefix(f[4], "00000000:") {
 			return true
 		}
 	}
@@ -136,6 +136,9 @@ func TestBytesThatWaitOnlyInAnEgressNodeAreNotLostUnnoticed(t *testing.T) {
 			c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", pacedCloser, fmt.Sprint(row.greets))
 			far, egress, size := acceptAll(t, l, 1)[0], c.Node("egress-1").Pid, int64(0)
 			for full := false; !full; size += 100000 {
+				if size > 64<<20 {
+					t.Fatal("nothing waits in the egress node")
+				}
 				c.Run("exec", "a", "--", "sh", "-c", "printf y >more")
 				if waitsInEgress(t, egress) {
 					time.Sleep(500 * time.Millisecond)
