@@ -123,3 +123,23 @@ The reference worker's sixth, with [the manual's command](../docs/performance.md
 | The hot agent's last pause (ms) | 4.3, 8.2, 5.5 | 6.0, 5.7, 6.1 |
 | Longest of all agents' last pauses (ms) | 9.9, 9.2, 18.8 | 9.9, 11.7, 10.0 |
 | Seconds that the cores waited for their host | 49, 10, 5 | 105, 12, 4 |
+
+The middle run's p99 is 2.0 s higher with the fixes (10.95 against 8.96), and the worst run's 4.1 s. Two runs of three miss the target of 10 s, against one. The worst typical agent lost more in every pair, by 0.2 to 3.1 s. The median and the pauses show no cost.
+The host does not explain the 15.62 s: that run waited only 12 s for it.
+
+A p99 here is one agent's worse death of two, and varies by 4.7 and 6.4 s within a build. So three pairs neither establish a cost of some seconds nor rule it out, and cannot say which fix would cause it. The fixes after 8146840f were not measured at this size.
+
+## Pauses of large trees
+
+The builds ran alternately on 8 cores of an otherwise idle machine of 32 (AMD EPYC), beside 32 spinners. These are four shapes of `go test ./internal/engine -run '^$' -bench Saturated -benchtime 30x`.
+
+| Median (worst) of runs 1, 2, 3, in ms | eef90c09 | 6d1655b2 |
+|---|---|---|
+| 1 thread asleep | 1.2 (11.5), 1.7 (3.4), 1.2 (5.0) | 1.2 (3.1), 1.2 (5.4), 1.1 (1.5) |
+| 500 threads asleep | 5.0 (8.2), 4.3 (8.5), 4.0 (8.8) | 4.2 (15.3), 4.8 (9.2), 4.3 (7.7) |
+| 50 processes asleep | 2.3 (4.0), 2.2 (3.9), 2.1 (3.1) | 2.4 (4.7), 3.0 (5.2), 2.5 (4.5) |
+| 2,000 threads fidgeting | 102 (243), 86 (199), 83 (181) | 88 (208), 99 (223), 88 (213) |
+| First cuts of the three small shapes, range | 11 to 89 | 22 to 139 |
+
+Fifty processes pause longer in every pair, by 0.1 to 0.8 ms at the median and 0.7 to 1.4 at worst. First cuts range higher too. The other three shapes differ in both directions.
+Ninety cuts of a shape cannot show a rare long pause: an earlier run of version 5 had one of 105 ms with a single thread, and neither build had its like here. The other shapes, and the fixes after 6d1655b2, were not timed.
