@@ -20,7 +20,7 @@ const (
 	// Oldest is that of the oldest node or client that this build works beside.
 	Oldest Version = 4
 	// Current is this build's.
-	Current Version = 6
+	Current Version = 7
 )
 
 // Key is the object in which Stet's own store is told the cluster's version, in decimal.
@@ -125,6 +125,7 @@ var stamps = [Current + 1][kinds]int{
 	4: {Head: 3, Manifest: 3, State: 1, Disk: 2}, // more of the engine's state
 	5: {Head: 5, Manifest: 5, State: 5, Disk: 5}, // a frame names its codec and key, and an extent its layout; nested sandboxes; encryption
 	6: {Head: 5, Manifest: 5, State: 5, Disk: 5},
+	7: {Head: 5, Manifest: 5, State: 5, Disk: 5},
 }
 
 // Stamp returns the stamp for data that is written while the cluster has version v.
