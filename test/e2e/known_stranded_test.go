@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"io"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -33,4 +34,30 @@ func TestKnownAnUnconfirmedEndFailsAnExitWhoseBytesArrived(t *testing.T) {
 	awaitOutput(c, "closed")
 	runSteps(c, "suspend a; resume a")
 	expectExit(t, c, "a", 0)
+}
+
+func TestKnownAnAnswerOnAnotherConnectionOutlivesItsInstance(t *testing.T) {
+	const program = `
+import os, socket, time
+answers, asked = socket.create_connection(("far.example", 8000)), False
+print("listening")
+while open("/run/stet/epoch").read().strip() == "1":
+    if os.path.exists("ask") and not asked: asked = socket.create_connection(("far.example", 8000)).send(b"?")
+    time.sleep(0.05)
+try: print("got", answers.recv(9), "asked", asked)
+except OSError: print("got a reset")`
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--interval=0", "--", "python3", "-uc", program)
+	answers := acceptAll(t, l, 1)[0]
+	awaitOutput(c, "listening")
+	runSteps(c, "checkpoint a; exec a -- touch ask")
+	_, err := io.ReadFull(acceptAll(t, l, 1)[0], make([]byte, 1))
+	must(t, err)
+	_, err = io.WriteString(answers, "answer")
+	must(t, err)
+	c.Run("fault", "kill", c.Inspect("a").Node)
+	if awaitOutput(c, "got"); strings.Contains(c.Run("logs", "a"), "b'answer' asked False") {
+		t.Error("the restored actor has got the answer to a request that it has not sent")
+	}
 }

@@ -36,6 +36,8 @@ type Anchor struct {
 	// inputEnded and outputEnded say that the ends of those may have been passed on.
 	inputEnded, outputEnded bool
 	history                 History
+	// passed is the most output that any verdict has found to have left. After a salvage Standing tells less.
+	passed uint64
 	// remains is set once the far End is closed.
 	remains *remains
 }
@@ -122,7 +124,7 @@ func (a *Anchor) Adopt(c Claim) Verdict {
 	if a.acked = min(c.Read, a.input.end); verdict == Reset || a.remains == nil || !a.remains.severed {
 		return verdict
 	}
-	if s.Passed > c.Written {
+	if a.passed = max(a.passed, s.Passed); a.passed > c.Written {
 		a.limitLocked(a.history.Before(c.Written))
 	}
 	if a.remains, a.outputEnded = (&remains{delivered: c.Kept, severed: true}), false; a.offered+one(a.inputEnded) <= c.Read {

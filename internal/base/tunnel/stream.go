@@ -431,12 +431,17 @@ func (s *session) receive() error {
 	}
 }
 
-// hear fills p, unless the peer is silent for too long.
+// hear fills p, unless the peer is silent for too long. Its error is never io.EOF: an End's waits
+// return the cause of the session's end, and from them io.EOF means the orderly end of the stream.
 func (s *session) hear(r io.Reader, p []byte) error {
 	if s.silence > 0 {
 		_ = s.conn.SetReadDeadline(time.Now().Add(s.silence)) // A conn that is closed fails the read too.
 	}
-	if _, err := io.ReadFull(r, p); err != nil {
+	_, err := io.ReadFull(r, p)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
 		return fmt.Errorf("hear the peer: %w", err)
 	}
 	return nil
