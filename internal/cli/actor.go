@@ -36,6 +36,7 @@ type actorView struct {
 	ID       string    `json:"id"`
 	Reason   string    `json:"reason"`
 	ExitCode *int32    `json:"exit_code,omitempty"`
+	Unsent   bool      `json:"unsent,omitempty"`
 	Created  time.Time `json:"created"`
 	Command  []string  `json:"command"`
 	Interval int64     `json:"interval_ms"`
@@ -113,7 +114,7 @@ func newActor(m *v1.Actor) actorView {
 	maps.Copy(a.URLs, m.GetUrls())
 	maps.Copy(a.Origins, m.GetOrigins())
 	if m != nil {
-		a.ExitCode = m.ExitCode
+		a.ExitCode, a.Unsent = m.ExitCode, m.Unsent
 	}
 	if l := m.GetLastLoss(); l != nil {
 		a.LastLoss = &loss{Time: l.Time.AsTime(), Node: l.Node, Generation: l.Generation}
@@ -129,6 +130,9 @@ func newActor(m *v1.Actor) actorView {
 }
 
 func (a actorView) state() string {
+	if a.Unsent {
+		return fmt.Sprintf("%s (%d, unsent bytes)", a.State, *a.ExitCode)
+	}
 	if a.ExitCode != nil {
 		return fmt.Sprintf("%s (%d)", a.State, *a.ExitCode)
 	}

@@ -57,7 +57,7 @@ func (a *app) printFeedRecord(r *v1.FeedRecord) error {
 	}
 	return json.NewEncoder(a.stdout).Encode(map[string]any{
 		"cursor": r.Cursor, "time": r.Time.AsTime(), "id": r.Id, "name": r.Name, "kind": r.Kind, "state": r.State, "by": r.By, "cause": r.Cause,
-		"epoch": r.Epoch, "exit_code": r.ExitCode, "labels": r.Labels, "memory_bytes": r.MemoryBytes, "cpus": r.Cpus, "disk_used_bytes": r.DiskUsedBytes,
+		"epoch": r.Epoch, "exit_code": r.ExitCode, "unsent": r.Unsent, "labels": r.Labels, "memory_bytes": r.MemoryBytes, "cpus": r.Cpus, "disk_used_bytes": r.DiskUsedBytes,
 		"running_seconds": r.RunningSeconds, "cpu_seconds": r.CpuSeconds, "memory_mib_seconds": r.MemoryMibSeconds,
 		"sent_bytes": r.SentBytes, "received_bytes": r.ReceivedBytes, "uploaded_bytes": r.UploadedBytes, "after_gap": r.AfterGap,
 	})

@@ -151,8 +151,9 @@ type CommitOptions struct {
 	Handover *heads.Owner
 	// Accepts says that this owner has promised a [heads.Table.Accept] before it runs the actor.
 	Accepts bool
-	// ExitCode, if not nil, ends the actor.
+	// ExitCode, if not nil, ends the actor. Unsent is then the head's.
 	ExitCode *int
+	Unsent   bool
 	// Again, if not nil, is called before the swap if the store may have lost something. It stores anew what else the generation needs.
 	Again func(context.Context) error
 	// Memo is kept for the next worker, if that has to finish the commit.
@@ -203,7 +204,7 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 		}
 		switch {
 		case opts.ExitCode != nil:
-			h.Owner, h.State, h.ExitCode = heads.Owner{}, heads.Exited, *opts.ExitCode
+			h.Owner, h.State, h.ExitCode, h.Unsent = heads.Owner{}, heads.Exited, *opts.ExitCode, opts.Unsent
 		case opts.Handover != nil:
 			h.HandOver(*opts.Handover)
 			h.Unrun = opts.Accepts

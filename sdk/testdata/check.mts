@@ -72,6 +72,17 @@ await test("a sandbox has ended also if its exit code is not known", async (t) =
   await sandbox.kill();
 });
 
+await test("a wait gives the exit code unless bytes are unsent", async (t) => {
+  const connection = new Connection();
+  const job = await Sandbox.create({ connection, cmd: "sleep 1; exit 3" });
+  assert.deepEqual([await job.wait(), (await job.getInfo()).exitCode], [3, 3]);
+  t.mock.method(connection, "call", () => Promise.resolve({ actor: { name: "a", id: "1", state: "exited", exitCode: 0, unsent: true } }));
+  await assert.rejects(job.wait(), { name: "UnsentError", exitCode: 0 });
+  assert.ok((await job.getInfo()).unsent);
+  t.mock.restoreAll();
+  await job.kill();
+});
+
 await test("a slow handler has its command held", async (t) => {
   type Request = (...args: unknown[]) => unknown;
   const connection = new Connection() as Connection & { request: Request };

@@ -29,6 +29,7 @@ from stet import (
     SandboxException,
     SandboxQuery,
     TimeoutException,
+    UnsentException,
     read_feed,
 )
 from stet.commands import start_request
@@ -245,6 +246,18 @@ class Package(unittest.TestCase):
         for fields, running in (dict[str, str](), False), ({"node": "worker-1"}, True):
             with mock.patch.object(Connection, "call", return_value={"actor": {"name": "a", "state": "unreachable", **fields}}):
                 self.assertEqual(self.sandbox.is_running(), running)
+
+    def test_a_wait_gives_the_exit_code_unless_bytes_are_unsent(self) -> None:
+        job = Sandbox.create(cmd="sleep 1; exit 3")
+        self.addCleanup(job.kill)
+        self.assertEqual((asyncio.run(AsyncSandbox(job).wait()), job.get_info().exit_code, job.get_info().unsent), (3, 3, False))
+        running = {"name": "a", "id": "1", "state": "running"}
+        with mock.patch.object(Connection, "call", return_value={"actor": {**running, "state": "exited", "exitCode": 0, "unsent": True}}):
+            self.assertRaisesRegex(UnsentException, "code 0, but", job.wait)
+            self.assertTrue(job.get_info().unsent)
+        with mock.patch.object(Connection, "call", side_effect=[{"actor": running}, {"actor": {**running, "id": "2", "exitCode": 0}}]):
+            self.assertRaises(NotFoundException, job.wait)
+        self.assertRaises(asyncio.TimeoutError, asyncio.run, asyncio.wait_for(AsyncSandbox(self.sandbox).wait(), 0.1))
 
     def test_cancelling_kills_a_command_or_keeps_it_from_starting(self) -> None:
         async def use() -> None:

@@ -47,7 +47,7 @@ func TestAnExitIsNoSuccessIfLastBytesAreLostAfterAHandover(t *testing.T) {
 			c := localtest.Start(t, "--workers=2", "--lease=5s", fmt.Sprint("--direct=", !row.durable))
 			runCloser(t, c, 1, "--node=worker-1", fmt.Sprint("--durable-connections=", row.durable))
 			runSteps(c, row.steps)
-			expectExit(t, c, "a", 74)
+			expectUnsent(t, c, "a", true)
 		})
 	}
 }
@@ -64,7 +64,7 @@ func TestAnExitIsASuccessIfADrainedHostHasSentTheLastBytes(t *testing.T) {
 			takeUpload(t, far)
 			must(t, <-drained)
 			runSteps(c, "fault kill worker-1; resume a")
-			expectExit(t, c, "a", 0)
+			expectUnsent(t, c, "a", false)
 		})
 	}
 }
@@ -77,11 +77,11 @@ func TestAnExitWaitsForTheLastBytesThatAMoveLeftBehind(t *testing.T) {
 			c := localtest.Start(t, "--workers=2", "--lease=5s", direct)
 			far := runCloser(t, c, 1)[0]
 			runSteps(c, "move a; fork a b")
-			expectExit(t, c, "b", 0)
+			expectUnsent(t, c, "b", false)
 			_, _ = c.Try("exec", "a", "--", "touch", "go") // The program may exit first.
 			time.Sleep(time.Second)
 			takeUpload(t, far)
-			expectExit(t, c, "a", 0)
+			expectUnsent(t, c, "a", false)
 		})
 	}
 }
@@ -92,7 +92,7 @@ func TestDurableLastBytesOutlastAForcedDrain(t *testing.T) {
 	far := runCloser(t, c, 1, "--durable-connections")[0]
 	runSteps(c, "checkpoint a; node drain worker-1 --force --timeout=1s; node uncordon worker-1")
 	takeUpload(t, far)
-	expectExit(t, c, "a", 0)
+	expectUnsent(t, c, "a", false)
 }
 
 // The program sends a piece for each y on its pipe, and closes at any other byte. It can wait for a greeting first.
@@ -153,7 +153,7 @@ func TestBytesThatWaitOnlyInAnEgressNodeAreNotLostUnnoticed(t *testing.T) {
 			awaitOutput(c, "closed")
 			runSteps(c, row.steps)
 			c.Run("fault", "restart", "egress-1")
-			if exitCode(c, "a") == 74 {
+			if letExit(c, "a").Unsent {
 				return
 			}
 			must(t, far.SetDeadline(time.Now().Add(20*time.Second)))
@@ -179,7 +179,7 @@ func TestASuspensionFailsNoExitForASocketThatWasOpen(t *testing.T) {
 	c := localtest.Start(t, "--workers=1", "--lease=5s")
 	runFiller(t, c, "assert all[0].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)")
 	runSteps(c, "suspend a; resume a; exec a -- touch close")
-	expectExit(t, c, "a", 0)
+	expectUnsent(t, c, "a", false)
 }
 
 func TestAnExitIsNoSuccessIfItsEgressNodeStaysOutOfReach(t *testing.T) {
@@ -189,7 +189,7 @@ func TestAnExitIsNoSuccessIfItsEgressNodeStaysOutOfReach(t *testing.T) {
 	egress := c.Node("egress-1").Pid
 	must(t, syscall.Kill(egress, syscall.SIGSTOP))
 	defer func() { must(t, syscall.Kill(egress, syscall.SIGCONT)) }()
-	expectExit(t, c, "a", 74)
+	expectUnsent(t, c, "a", true)
 }
 
 func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
@@ -199,5 +199,23 @@ func TestAnExitIsNoSuccessIfAForwarderGivesUpLastBytes(t *testing.T) {
 	runSteps(c, "move a; exec a -- touch close")
 	awaitOutput(c, "closed")
 	c.Run("node", "drain", "worker-1", "--force", "--timeout=1s")
-	expectExit(t, c, "a", 74)
+	expectUnsent(t, c, "a", true)
+}
+
+func TestAnUnconfirmedEndLeavesTheExitCodeAlone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1", "--lease=5s")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	c.Run("run", "--name=a", "--durable-connections", "--", "python3", "-uc", pacedCloser, "false")
+	far := acceptAll(t, l, 1)[0]
+	c.Run("exec", "a", "--", "sh", "-c", "printf y >more")
+	_, err := io.CopyN(io.Discard, far, 100000)
+	must(t, err)
+	egress := c.Node("egress-1").Pid
+	must(t, syscall.Kill(egress, syscall.SIGSTOP))
+	defer func() { must(t, syscall.Kill(egress, syscall.SIGCONT)) }()
+	c.Run("exec", "a", "--", "sh", "-c", "printf n >more")
+	awaitOutput(c, "closed")
+	runSteps(c, "suspend a; resume a")
+	expectUnsent(t, c, "a", true)
 }

@@ -47,18 +47,22 @@ func acceptAll(t *testing.T, l net.Listener, count int) (all []net.Conn) {
 	return all
 }
 
-func exitCode(c *localtest.Cluster, name string) int {
+func letExit(c *localtest.Cluster, name string) localtest.Actor {
 	c.Await(name, func(a localtest.Actor) bool {
 		_, _ = c.Try("exec", name, "--", "touch", "go") // The program may exit first.
 		return a.State == "exited"
 	})
-	return *c.Inspect(name).ExitCode
+	return c.Inspect(name)
 }
 
-func expectExit(t *testing.T, c *localtest.Cluster, name string, want int) {
+// expectUnsent lets the program exit. Its code must be its own 0, and a wait must fail exactly if bytes are unsent.
+func expectUnsent(t *testing.T, c *localtest.Cluster, name string, want bool) {
 	t.Helper()
-	if got := exitCode(c, name); got != want {
-		t.Errorf("%s has exited with %d, want %d: %s", name, got, want, c.Run("events", name))
+	if a := letExit(c, name); *a.ExitCode != 0 || a.Unsent != want {
+		t.Errorf("%s has exited with %d and unsent %v, want 0 and %v: %s", name, *a.ExitCode, a.Unsent, want, c.Run("events", name))
+	}
+	if out, err := c.Try("wait", name); strings.TrimSpace(out) != "0" || (err != nil) != want || want && !strings.Contains(err.Error(), "may not have arrived") {
+		t.Errorf("a wait gives %q and %v", out, err)
 	}
 }
 
@@ -98,7 +102,7 @@ func TestAnExitIsNoSuccessIfAFaultHasLostTheLastBytesOfAClosedConnection(t *test
 			for _, far := range all {
 				go io.Copy(io.Discard, far) //nolint:errcheck // The exit waits for those that were saved.
 			}
-			expectExit(t, c, "a", 74)
+			expectUnsent(t, c, "a", true)
 		})
 	}
 }
@@ -114,8 +118,15 @@ func TestLostLastBytesFollowTheirActorAndNoFork(t *testing.T) {
 	c.Run("suspend", "a")
 	c.Run("resume", "a")
 	c.Run("fork", "a", "b")
-	expectExit(t, c, "a", 74)
-	expectExit(t, c, "b", 0)
+	expectUnsent(t, c, "a", true)
+	expectUnsent(t, c, "b", false)
+	c.Await("a", func(localtest.Actor) bool { return strings.Contains(c.Run("feed", "-o=json"), `"unsent":true`) })
+	if _, err := c.Try("restart", "a", "--", "/missing"); err == nil {
+		t.Error("a restart without a program has succeeded")
+	}
+	expectUnsent(t, c, "a", true)
+	c.Run("restart", "a", "--", "sh", "-c", "sleep 1")
+	expectUnsent(t, c, "a", false)
 }
 
 func TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut(t *testing.T) {
@@ -128,5 +139,5 @@ func TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut(t *testing.T) {
 	must(t, far.Close()) // That acknowledges all at once.
 	c.Checkpoint("a")
 	killHost(c)
-	expectExit(t, c, "a", 0)
+	expectUnsent(t, c, "a", false)
 }

@@ -165,9 +165,11 @@ type FeedRecord struct {
 	// Who asked: token:ID, admin:NAME or stet.
 	By string `protobuf:"bytes,7,opt,name=by,proto3" json:"by,omitempty"`
 	// Of a new state: the kind of the request, or failover, idle or halt. It may be empty.
-	Cause    string            `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
-	Epoch    uint64            `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Cause string `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	Epoch uint64 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Both are as in Actor, in a record of the kind exited.
 	ExitCode *int32            `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	Unsent   bool              `protobuf:"varint,30,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	Labels   map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Its limits.
 	MemoryBytes int64   `protobuf:"varint,12,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
@@ -289,6 +291,13 @@ func (x *FeedRecord) GetExitCode() int32 {
 	return 0
 }
 
+func (x *FeedRecord) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
+	}
+	return false
+}
+
 func (x *FeedRecord) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
@@ -378,7 +387,7 @@ const file_stet_v1_feed_proto_rawDesc = "" +
 	"\x06to_end\x18\x04 \x01(\bR\x05toEnd\"Y\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.stet.v1.FeedRecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe3\x05\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xfb\x05\n" +
 	"\n" +
 	"FeedRecord\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12.\n" +
@@ -391,7 +400,8 @@ const file_stet_v1_feed_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\tR\x05cause\x12\x14\n" +
 	"\x05epoch\x18\t \x01(\x04R\x05epoch\x12 \n" +
 	"\texit_code\x18\n" +
-	" \x01(\x05H\x00R\bexitCode\x88\x01\x01\x127\n" +
+	" \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x16\n" +
+	"\x06unsent\x18\x1e \x01(\bR\x06unsent\x127\n" +
 	"\x06labels\x18\v \x03(\v2\x1f.stet.v1.FeedRecord.LabelsEntryR\x06labels\x12!\n" +
 	"\fmemory_bytes\x18\f \x01(\x03R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\r \x01(\x01R\x04cpus\x12&\n" +

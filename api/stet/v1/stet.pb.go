@@ -293,10 +293,12 @@ type Actor struct {
 	Origins map[uint32]string `protobuf:"bytes,30,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in Node.
 	OriginPattern string `protobuf:"bytes,31,opt,name=origin_pattern,json=originPattern,proto3" json:"origin_pattern,omitempty"`
-	// Set once it has exited.
-	ExitCode *int32                 `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
-	Spec     *Spec                  `protobuf:"bytes,13,opt,name=spec,proto3" json:"spec,omitempty"`
-	Created  *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=created,proto3" json:"created,omitempty"`
+	// The program's own, once it has exited.
+	ExitCode *int32 `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	// It has exited, and the last bytes of outbound connections that it had closed may not have arrived. Its events name their far ends.
+	Unsent  bool                   `protobuf:"varint,120,opt,name=unsent,proto3" json:"unsent,omitempty"`
+	Spec    *Spec                  `protobuf:"bytes,13,opt,name=spec,proto3" json:"spec,omitempty"`
+	Created *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=created,proto3" json:"created,omitempty"`
 	// Set while it runs.
 	Usage *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The last time that it was rolled back unasked. Unset if it never was.
@@ -455,6 +457,13 @@ func (x *Actor) GetExitCode() int32 {
 		return *x.ExitCode
 	}
 	return 0
+}
+
+func (x *Actor) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
+	}
+	return false
 }
 
 func (x *Actor) GetSpec() *Spec {
@@ -5109,7 +5118,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xb9\b\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xd1\b\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -5130,7 +5139,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04urls\x18\v \x03(\v2\x18.stet.v1.Actor.UrlsEntryR\x04urls\x125\n" +
 	"\aorigins\x18\x1e \x03(\v2\x1b.stet.v1.Actor.OriginsEntryR\aorigins\x12%\n" +
 	"\x0eorigin_pattern\x18\x1f \x01(\tR\roriginPattern\x12 \n" +
-	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
+	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x16\n" +
+	"\x06unsent\x18x \x01(\bR\x06unsent\x12!\n" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
 	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x12*\n" +

@@ -86,6 +86,9 @@ const SealedIndex Version = 6
 // DebuggedJobs is the first version whose cuts may hold a traced thread that runs in a stopped job, or that a SIGSTOP waits for.
 const DebuggedJobs Version = 6
 
+// UnsentExits is the first version whose controllers keep and show that an exited actor has left bytes unsent.
+const UnsentExits Version = 7
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -29,7 +29,11 @@ func (b sandbox) explain(ctx context.Context, err error) error {
 	}
 	if isNotFound(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		if now, lookErr := b.find(ctx, b.id()); isNotFound(lookErr) || lookErr == nil && (now.paused() || now.exited()) {
-			return rpc.Errorf(connect.CodeUnavailable, "%w: the sandbox was killed or reached its end of life, or is paused", notRunningError{b.id()})
+			why := "the sandbox was killed or reached its end of life, or is paused"
+			if now.actor.GetUnsent() {
+				why = "the sandbox reached its end of life, and the last bytes of connections that it had closed may not have arrived"
+			}
+			return rpc.Errorf(connect.CodeUnavailable, "%w: %s", notRunningError{b.id()}, why)
 		}
 	}
 	return bare(err)

@@ -91,8 +91,9 @@ type Note struct {
 	Found bool `json:"found,omitempty"`
 	// Lapsed says that Stet has chosen to move the actor since its last note. So no earlier request has an outcome to come.
 	Lapsed bool `json:"lapsed,omitempty"`
-	// ExitCode is that of an exit which the leader has read. The head may lose it before the record is made.
+	// ExitCode and Unsent are those of an exit which the leader has read. The head may lose them before the record is made.
 	ExitCode *int `json:"exit_code,omitempty"`
+	Unsent   bool `json:"unsent,omitempty"`
 	// Meter is the last reading of an instance that is about to be killed.
 	Meter *heads.Meter `json:"meter,omitempty"`
 }
@@ -108,6 +109,7 @@ type Record struct {
 	State    Kind   `json:"state"`
 	Entered  uint64 `json:"entered,omitempty"`
 	ExitCode *int   `json:"exit_code,omitempty"`
+	Unsent   bool   `json:"unsent,omitempty"`
 	// Ran is the last epoch that has had a record of running. Again says that this is another one of that.
 	Ran   uint64 `json:"ran,omitempty"`
 	again bool
@@ -140,7 +142,7 @@ func follow(last Record, n Note) (Record, bool) {
 		last.Asked, last.Asker = "", ""
 	}
 	r := last
-	r.Event, r.State, r.ExitCode = n.Event, cmp.Or(last.State, Pending), n.ExitCode
+	r.Event, r.State, r.ExitCode, r.Unsent = n.Event, cmp.Or(last.State, Pending), n.ExitCode, n.Unsent
 	if r.By = cmp.Or(r.By, Itself); n.Kind == Usage {
 		r.Asked, r.Asker = "", "" // It has long failed.
 		return r, last.Actor != ""
@@ -186,7 +188,7 @@ func (r *Record) measure(now Reading, noted *heads.Meter) {
 		r.Disk = 0
 	}
 	if r.Kind == Exited && r.ExitCode == nil && h.State == heads.Exited && h.Epoch <= r.Epoch {
-		r.ExitCode = &h.ExitCode
+		r.ExitCode, r.Unsent = &h.ExitCode, h.Unsent
 	}
 	// A rollback or a restart that was made has left a loss of its own. One that has failed is the cause of nothing.
 	lostLast := func(requested bool) bool {

@@ -183,7 +183,7 @@ func (n *noter) observeLocked(v placement.View) {
 		} else if state == feed.Suspended && fellAsleep(v.Record) {
 			note.Cause = "idle"
 		} else if state == feed.Exited {
-			note.ExitCode = v.ExitCode
+			note.ExitCode, note.Unsent = v.ExitCode, v.Unsent
 		}
 		if known {
 			n.keepLocked(note)

@@ -105,8 +105,9 @@ type Head struct {
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
-	// ExitCode is that of an Exited head.
+	// ExitCode and Unsent are those of an Exited head.
 	ExitCode int
+	Unsent   bool
 	// Afresh says that the newest generation has no processes, and Trial that the restart which made it can be undone.
 	Afresh, Trial bool
 	// Idle says that it had changed little of late, and Hot that it had changed very much.
@@ -199,9 +200,10 @@ type actor struct {
 	badCommand bool
 	startedAt  time.Duration
 	retryAt    time.Duration
-	// unread says that the last read of its head went unanswered, and exitCode is from the last that found an exit.
+	// unread says that the last read of its head went unanswered, and exitCode and unsent are from the last that found an exit.
 	unread   bool
 	exitCode *int
+	unsent   bool
 	// withheld is as in [View].
 	withheld int64
 	// failedRestart is the failure that has ended its last restart in this term.

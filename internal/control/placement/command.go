@@ -270,7 +270,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Read:
 		a.head, a.readAt, a.unread = r.Head, s.now, false
 		if r.Head.Phase == Exited {
-			a.exitCode = new(r.Head.ExitCode)
+			a.exitCode, a.unsent = new(r.Head.ExitCode), r.Head.Unsent
 		}
 		s.answered++
 		if r.Head.Phase != Removed {

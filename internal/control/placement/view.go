@@ -47,8 +47,9 @@ type View struct {
 	Unrestorable bool
 	// Unread says that the store does not answer for its head. A pending actor may then run unreported.
 	Unread bool
-	// ExitCode is that of the last exit that this term has read.
+	// ExitCode and Unsent are those of the last exit that this term has read.
 	ExitCode *int
+	Unsent   bool
 	// Withheld is the memory that updates under way have taken from its limit, and that its instance may still hold.
 	Withheld int64
 	// FailedRestart is why the restart of RollbackID has failed, if that happened in this term.
@@ -84,7 +85,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	v := View{
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
-		Unread: a.unread, Withheld: a.withheld, ExitCode: a.exitCode, FailedRestart: a.failedRestart,
+		Unread: a.unread, Withheld: a.withheld, ExitCode: a.exitCode, Unsent: a.unsent, FailedRestart: a.failedRestart,
 		Busy: a.Phase == Creating || a.Rollback != 0 || a.Undoing || a.request != nil && !a.request.done,
 	}
 	t := s.tally(a)

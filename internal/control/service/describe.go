@@ -190,7 +190,7 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
 	svc.addAge(a, h)
 	if h.State == heads.Exited {
-		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))
+		a.State, a.Node, a.ExitCode, a.Unsent = string(placement.StateExited), "", new(int32(h.ExitCode)), h.Unsent
 	} else if a.State == string(placement.StateRunning) && a.Usage == nil {
 		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
 	}

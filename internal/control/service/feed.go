@@ -75,7 +75,7 @@ func feedRecordOf(r feed.Record) *v1.FeedRecord {
 		SentBytes: r.Use.Sent + r.Use.RelaySent, ReceivedBytes: r.Use.Received + r.Use.RelayReceived, UploadedBytes: r.Use.Stored,
 	}
 	if r.ExitCode != nil {
-		m.ExitCode = new(int32(*r.ExitCode))
+		m.ExitCode, m.Unsent = new(int32(*r.ExitCode)), r.Unsent
 	}
 	return m
 }

@@ -30,8 +30,12 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	reason := ""
 	if code != 0 && in.ranOut() {
 		reason = ", after running out of memory"
-	} else if remotes := in.tree.Stranded(); code == 0 && len(remotes) > 0 {
-		code, reason = strandedCode, " in place of 0, as "+describeStranded(remotes)
+	}
+	if remotes := in.tree.Stranded(); len(remotes) > 0 {
+		if code == 0 && !in.showsUnsent() {
+			code, reason = strandedCode, " in place of 0"
+		}
+		reason += "; " + describeStranded(remotes)
 	}
 	in.event("exit", "exited with code %d%s", code, reason)
 	if err := errors.Join(in.awaitFrozen(ctx), in.finishPromotion(ctx)); err != nil {
@@ -81,7 +85,7 @@ func (in *Instance) commitExit(ctx context.Context, code int, store func(context
 	if err = errors.Join(err, in.volume.Err()); err != nil {
 		return false, err
 	}
-	if _, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err == nil {
+	if _, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code, Unsent: len(in.tree.Stranded()) > 0}); err == nil {
 		in.watermark.commit(last)
 	}
 	return true, err

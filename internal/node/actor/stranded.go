@@ -8,12 +8,13 @@ import (
 	"net/netip"
 
 	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/base/version"
 )
 
-// A program is not told of bytes that it has left [sockets.Stranded], so its exit is no success.
+// A program is not told of bytes that it has left [sockets.Stranded], so its exit is marked as unsent.
 
 const (
-	// strandedCode takes the place of 0. It is EX_IOERR.
+	// strandedCode takes the place of 0 while a controller might drop that mark. It is EX_IOERR.
 	strandedCode = 74
 	// strandedFile has their far ends for the next worker. Cuts have them for the next instance.
 	strandedFile = "stranded.json"
@@ -44,6 +45,12 @@ func (in *parts) recallStranded() error {
 		return nil
 	}
 	return err
+}
+
+// showsUnsent reports whether every controller knows the mark.
+func (in *parts) showsUnsent() bool {
+	cluster := in.host.config.Version
+	return cluster == nil || cluster.Load() >= version.UnsentExits
 }
 
 func describeStranded(remotes []netip.AddrPort) string {

@@ -55,6 +55,8 @@ type Head struct {
 	State    State      `json:"state"`
 	ExitCode int        `json:"exit_code,omitempty"`
 	Spec     spec.Actor `json:"spec"`
+	// Unsent says of an Exited head that the last bytes of connections which its program had closed may not have arrived.
+	Unsent bool `json:"unsent,omitempty"`
 	// Keys is zero unless the actor is encrypted. Private then has the secret part of Spec, which is stored without that.
 	Keys    keyring.Wrapped `json:"keys,omitzero"`
 	Private []byte          `json:"private,omitempty"`

@@ -26,6 +26,7 @@ type Trial struct {
 	// The others are the head's.
 	Epoch      uint64 `json:"epoch"`
 	ExitCode   int    `json:"exit_code,omitempty"`
+	Unsent     bool   `json:"unsent,omitempty"`
 	Abandoned  bool   `json:"abandoned,omitempty"`
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
 	Losses     []Loss `json:"losses,omitempty"`
@@ -70,7 +71,7 @@ func (t *Table) Restart(ctx context.Context, seen Head, r spec.Restart) (Head, e
 		}
 		trial := Trial{
 			Args: h.Spec.Args, CutAt: target.Instant(), Afresh: target.Afresh, Final: target.Final, Memory: h.Footprint.Memory,
-			Epoch: h.Epoch, ExitCode: h.ExitCode, Abandoned: h.Abandoned, RollbackID: h.RollbackID, Losses: h.Losses,
+			Epoch: h.Epoch, ExitCode: h.ExitCode, Unsent: h.Unsent, Abandoned: h.Abandoned, RollbackID: h.RollbackID, Losses: h.Losses,
 		}
 		if h.Trial != nil {
 			trial = *h.Trial
@@ -100,7 +101,8 @@ func (t *Table) UndoRestart(ctx context.Context, seen Head) (Head, error) {
 		if k := &h.Kept[len(h.Kept)-1]; !was.CutAt.IsZero() { // It holds that instant, but history ages from this one.
 			k.CutAt, k.Lag, k.Age = was.CutAt, 0, k.agreed().Sub(was.CutAt)
 		}
-		h.Due, h.Rest, h.ExitCode, h.RollbackID = h.Due && !was.Rests, was.Rest, was.ExitCode, was.RollbackID
+		h.Due, h.Rest, h.RollbackID = h.Due && !was.Rests, was.Rest, was.RollbackID
+		h.ExitCode, h.Unsent = was.ExitCode, was.Unsent
 		// A worker that has died during the trial may have run the program, so that loss stays.
 		later := slices.DeleteFunc(slices.Clone(h.Losses), func(l Loss) bool { return l.Requested() || l.Epoch <= was.Epoch })
 		h.Abandoned, h.Losses = was.Abandoned, slices.Concat(was.Losses, later)

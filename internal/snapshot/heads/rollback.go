@@ -116,7 +116,8 @@ func (t *Table) commitAgain(ctx context.Context, h *Head, target Kept) error {
 	}
 	now := time.Now()
 	h.Push(Kept{CutAt: now, Lag: wallclock.Lag(now), Manifest: target.Manifest, Afresh: target.Afresh, Final: target.Final, Template: target.Template})
-	h.State, h.Due, h.ExitCode, h.Needs, h.Footprint = Suspended, true, 0, m.Needs, m.Footprint
+	h.State, h.Due, h.Needs, h.Footprint = Suspended, true, m.Needs, m.Footprint
+	h.ExitCode, h.Unsent = 0, false
 	if target.Final {
 		h.State, h.Due = Exited, false
 	}

@@ -14,6 +14,7 @@ from .errors import (
     NotFoundException,
     SandboxException,
     TimeoutException,
+    UnsentException,
 )
 from .files import FileStream, Filesystem
 from .handle import CommandExitException, CommandHandle, CommandResult
@@ -53,6 +54,7 @@ __all__ = [
     "SandboxQuery",
     "SandboxState",
     "TimeoutException",
+    "UnsentException",
     "WatchHandle",
     "WriteEntry",
     "WriteInfo",

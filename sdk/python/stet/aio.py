@@ -215,7 +215,7 @@ class AsyncSandbox:
 
     def __init__(self, sandbox: Sandbox) -> None:
         """Use `create` or `connect`."""
-        self.sandbox_id = sandbox.sandbox_id
+        self._sandbox, self.sandbox_id = sandbox, sandbox.sandbox_id
         self.commands, self.files, self.pty = AsyncCommands(sandbox.commands), AsyncFilesystem(sandbox.files), AsyncPty(sandbox.pty)
         self.get_info, self.is_running, self.set_timeout = _threaded(sandbox.get_info), _threaded(sandbox.is_running), _threaded(sandbox.set_timeout)
         self.get_url, self.get_origin, self.get_host = _threaded(sandbox.get_url), _threaded(sandbox.get_origin), _threaded(sandbox.get_host)
@@ -224,6 +224,14 @@ class AsyncSandbox:
         self.update, self.restart = _threaded(sandbox.update), _threaded(sandbox.restart)
         self.export = _threaded(sandbox.export)
         self.fork: Callable[..., Awaitable[AsyncSandbox]] = _wrapping(sandbox.fork, AsyncSandbox)
+
+    async def wait(self) -> int:
+        """See Sandbox.wait. Cancelling ends only the wait."""
+        cancellation = Cancellation()
+        try:
+            return await _threaded(lambda: cancellation.run(self._sandbox.wait))()
+        finally:
+            cancellation.cancel()
 
     @staticmethod
     async def list(connection: Connection | None = None, *, query: SandboxQuery | None = None) -> builtins.list[SandboxInfo]:

@@ -33,6 +33,14 @@ class KilledException(NotFoundException, TimeoutException):
     """The sandbox has gone while a command was awaited. E2B's users catch that as a timeout."""
 
 
+class UnsentException(SandboxException):
+    """The sandbox has exited with `exit_code`, but the last bytes of connections that it had closed may not have arrived."""
+
+    def __init__(self, name: str, exit_code: int) -> None:
+        super().__init__("unsent", f"{name} has exited with code {exit_code}, but the last bytes of connections that it had closed may not have arrived")
+        self.exit_code = exit_code
+
+
 def failure(code: str, message: str) -> SandboxException:
     """Returns the exception for a Connect code."""
     kinds: dict[str, type[SandboxException]] = {

@@ -33,6 +33,10 @@ class SandboxInfo:
     started_at: datetime | None
     # When it is killed, if it has a timeout.
     end_at: datetime | None
+    # That of its program, once that has exited.
+    exit_code: int | None = None
+    # It has exited, and the last bytes of connections that it had closed may not have arrived.
+    unsent: bool = False
 
     @property
     def running(self) -> bool:
@@ -45,9 +49,10 @@ def info(actor: Message) -> SandboxInfo:
     urls, origins = ({int(port): url for port, url in actor.get(kind, {}).items()} for kind in ("urls", "origins"))
     generation = None if actor.get("generationUnknown") else int(actor.get("generation", 0))
     epoch, labels = int(actor.get("epoch", 0)), actor.get("spec", {}).get("labels", {})
-    # One that is unreachable on no worker has ended. Only its exit code is not known, which this leaves out.
+    # One that is unreachable on no worker has ended. Only its exit code is not known.
     state = "exited" if actor["state"] == "unreachable" and not actor.get("node") else actor["state"]
-    return SandboxInfo(actor["name"], state, epoch, generation, urls, origins, labels, moment(actor.get("created")), moment(actor.get("expires")))
+    created, expires = moment(actor.get("created")), moment(actor.get("expires"))
+    return SandboxInfo(actor["name"], state, epoch, generation, urls, origins, labels, created, expires, actor.get("exitCode"), actor.get("unsent", False))
 
 
 @dataclass(frozen=True)

@@ -37,6 +37,8 @@ class FeedRecord:
     uploaded_bytes: int
     # Records may be missing before this one.
     after_gap: bool = False
+    # As in `SandboxInfo`.
+    unsent: bool = False
 
 
 def _record(r: Message) -> FeedRecord:
@@ -51,6 +53,7 @@ def _record(r: Message) -> FeedRecord:
         cause=r.get("cause", ""),
         epoch=int(r.get("epoch", 0)),
         exit_code=r.get("exitCode"),
+        unsent=r.get("unsent", False),
         metadata=r.get("labels", {}),
         memory_bytes=int(r.get("memoryBytes", 0)),
         cpus=r.get("cpus", 0),

@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import os
+import time
 from collections.abc import Mapping, Sequence
 from urllib.parse import urlsplit
 
 from .commands import Commands, arguments, pairs
 from .connection import Connection, Message, duration, new_id
-from .errors import NotFoundException, failure
+from .errors import NotFoundException, UnsentException, failure
 from .exports import export_file, import_file
 from .files import Filesystem
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
 
+_WAIT_STEP = 0.5
 # The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep.
 _KEEP_ALIVE = 'trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done'
 
@@ -161,6 +163,18 @@ class Sandbox:
             return self.get_info(request_timeout).running
         except NotFoundException:
             return False
+
+    def wait(self) -> int:
+        """Returns its program's exit code, once that has exited. It raises `UnsentException` if last bytes may not have arrived."""
+        actor = first = self._call("Inspect")["actor"]
+        while "exitCode" not in actor:
+            time.sleep(_WAIT_STEP)
+            actor = self._call("Inspect")["actor"]
+            if actor["id"] != first["id"]:
+                raise NotFoundException("not_found", f"{self.sandbox_id} was removed, and another sandbox has the name now")
+        if actor.get("unsent"):
+            raise UnsentException(self.sandbox_id, actor["exitCode"])
+        return int(actor["exitCode"])
 
     def set_timeout(self, timeout: float) -> None:
         """Has the sandbox killed so many seconds from now, or from the end of its pause. With 0 it lives on."""

@@ -24,6 +24,16 @@ export class AuthenticationError extends SandboxError {}
 /** A command or a call has run out of time. */
 export class TimeoutError extends SandboxError {}
 
+/** The sandbox has exited with `exitCode`, but the last bytes of connections that it had closed may not have arrived. */
+export class UnsentError extends SandboxError {
+  constructor(
+    name: string,
+    readonly exitCode: number,
+  ) {
+    super("unsent", `${name} has exited with code ${String(exitCode)}, but the last bytes of connections that it had closed may not have arrived`);
+  }
+}
+
 const kinds: Record<string, typeof SandboxError> = {
   not_found: NotFoundError,
   invalid_argument: InvalidArgumentError,

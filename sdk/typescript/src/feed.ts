@@ -17,6 +17,8 @@ export interface FeedRecord extends Record<Figure, number> {
   by: string;
   cause: string;
   exitCode?: number;
+  /** As in `SandboxInfo`. */
+  unsent?: boolean;
   /** Records may be missing before this one. */
   afterGap?: boolean;
   metadata: Record<string, string>;
@@ -30,7 +32,7 @@ export interface FeedOptions {
   connection?: Connection;
 }
 
-interface Sent extends Partial<Record<Figure, number | string>>, Pick<FeedRecord, "id" | "kind" | "state" | "by" | "exitCode" | "afterGap"> {
+interface Sent extends Partial<Record<Figure, number | string>>, Pick<FeedRecord, "id" | "kind" | "state" | "by" | "exitCode" | "unsent" | "afterGap"> {
   time: string;
   name: string;
   cause?: string;

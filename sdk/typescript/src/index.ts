@@ -7,7 +7,7 @@ export { CommandExitError, CommandHandle, Commands } from "./commands.js";
 export type { CommandOptions, CommandResult, ProcessInfo, PtySize, WaitOptions } from "./commands.js";
 export { Connection } from "./connection.js";
 export type { ConnectionOptions } from "./connection.js";
-export { AuthenticationError, FileNotFoundError, InvalidArgumentError, NotFoundError, SandboxError, TimeoutError } from "./errors.js";
+export { AuthenticationError, FileNotFoundError, InvalidArgumentError, NotFoundError, SandboxError, TimeoutError, UnsentError } from "./errors.js";
 export { readFeed } from "./feed.js";
 export type { FeedOptions, FeedRecord } from "./feed.js";
 export { Filesystem } from "./files.js";

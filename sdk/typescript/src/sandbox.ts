@@ -1,6 +1,8 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { commandArguments, Commands, environment, type Target } from "./commands.js";
 import { Connection, newId } from "./connection.js";
-import { failure, falseIfMissing } from "./errors.js";
+import { failure, falseIfMissing, UnsentError } from "./errors.js";
 import { exportFile, importFile } from "./exports.js";
 import { Filesystem } from "./files.js";
 import { checkOptions, type NoOptions, refuse } from "./options.js";
@@ -19,6 +21,10 @@ export interface SandboxInfo {
   startedAt: Date | undefined;
   /** When it is killed, if it has a timeout. */
   endAt: Date | undefined;
+  /** That of its program, once that has exited. */
+  exitCode: number | undefined;
+  /** It has exited, and the last bytes of connections that it had closed may not have arrived. */
+  unsent: boolean;
 }
 
 export interface ConnectOptions {
@@ -92,6 +98,7 @@ const createKinds = {
 } as const;
 
 interface Actor {
+  id: string;
   name: string;
   state: string;
   node?: string;
@@ -103,7 +110,11 @@ interface Actor {
   spec?: { labels?: Record<string, string>; lifetime?: string };
   created?: string;
   expires?: string;
+  exitCode?: number;
+  unsent?: boolean;
 }
+
+const waitStepMs = 500;
 
 // A leader that has yet to be upgraded cannot stop a timeout. A pause then adds 176 years, and the resumption takes them off.
 const setAsideMs = 5_555_555_555_000;
@@ -116,13 +127,13 @@ function lifetimeMs(actor?: Actor): number {
 /** The default program waits on a pipe of its own, and outlives a clean-up of shells or of sleep. */
 const keepAlive = 'trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done';
 
-function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, created, expires }: Actor): SandboxInfo {
+function info({ name, state, node, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, created, expires, exitCode, unsent = false }: Actor): SandboxInfo {
   const metadata = spec?.labels ?? {};
   const [startedAt, endAt] = [created, expires].map((time) => (time ? new Date(time) : undefined));
   const known = generationUnknown ? undefined : Number(generation ?? 0);
-  // One that is unreachable on no worker has ended. Only its exit code is not known, which this leaves out.
+  // One that is unreachable on no worker has ended. Only its exit code is not known.
   const ended = state === "unreachable" && !node;
-  return { sandboxId: name, state: ended ? "exited" : state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, startedAt, endAt };
+  return { sandboxId: name, state: ended ? "exited" : state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, startedAt, endAt, exitCode, unsent };
 }
 
 function runs({ state }: SandboxInfo): boolean {
@@ -254,6 +265,19 @@ export class Sandbox {
   async isRunning(options?: NoOptions): Promise<boolean> {
     checkOptions(options, {});
     return this.getInfo().then(runs, falseIfMissing);
+  }
+
+  /** Returns its program's exit code, once that has exited. It throws an UnsentError if last bytes may not have arrived. */
+  async wait(options?: NoOptions): Promise<number> {
+    checkOptions(options, {});
+    for (let id; ; await sleep(waitStepMs)) {
+      const { actor } = await this.call<{ actor: Actor }>("Inspect");
+      id ??= actor.id;
+      if (actor.id !== id) throw failure("not_found", `${this.sandboxId} was removed, and another sandbox has the name now`);
+      if (actor.exitCode === undefined) continue;
+      if (actor.unsent) throw new UnsentError(this.sandboxId, actor.exitCode);
+      return actor.exitCode;
+    }
   }
 
   /** Has the sandbox killed so long from now. With 0 it lives on. */

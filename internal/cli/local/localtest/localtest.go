@@ -164,6 +164,7 @@ type Actor struct {
 	LastError                 string `json:"last_error"`
 	URLs                      map[int]string
 	ExitCode                  *int `json:"exit_code"`
+	Unsent                    bool
 	LastLoss                  struct {
 		CutTime time.Time `json:"cut_time"`
 	} `json:"last_loss"`
