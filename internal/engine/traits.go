@@ -57,6 +57,7 @@ func (s *state) shape() shape.Shape {
 	h.addTasks()
 	h.addMappings()
 	h.addDescriptors()
+	h.addLimited(h.Descriptors.Sockets)
 	h.addMounts()
 	h.addRules()
 	h.Add(0, state{Tasks: &task.State{Nested: s.Tasks.Nested, Landlock: s.Tasks.Landlock}, Shared: s.Shared, Files: s.Files, IPC: s.IPC, Mounts: s.Mounts, NestedIPC: s.NestedIPC})
@@ -195,6 +196,25 @@ func listSockets(s *sockets.State, byID map[uint64]any) {
 	}
 	for _, nested := range s.Nested {
 		listSockets(nested, byID)
+	}
+}
+
+// addLimited counts what a network's settings bound in each socket. A sandbox may have raised one that is not saved.
+func (h shaper) addLimited(s *sockets.State) {
+	if s == nil {
+		return
+	}
+	for _, k := range s.Unix {
+		if k.Type == unix.SOCK_DGRAM {
+			h.AddExact(shape.With(0, "datagrams"), len(k.Queue))
+		}
+		h.AddExact(shape.With(0, "waiting clients"), len(k.Waiting))
+	}
+	for _, k := range s.UDP { // A filter and the groups draw on one allowance.
+		h.AddExact(shape.With(shape.With(0, "groups"), [...]int{k.Family, len(k.Filter)}), len(k.Groups))
+	}
+	for _, nested := range s.Nested {
+		h.addLimited(nested)
 	}
 }
 

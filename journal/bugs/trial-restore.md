@@ -29,4 +29,4 @@
 
 A trial also asked for spare room on the disk, of which there is none while any neighbour has filled its share. It now asks for what a cache does: `TestANeighbourThatHasFilledItsShareOfTheDiskStopsNoTrial`.
 
-**What it misses.** Another host's directories and kernel; limits that only the anonymous memory would reach, as the copy is hollow; a new combination of old traits, or a count that passes a limit without doubling.
+**What it misses.** Another host's directories and kernel; limits that only the anonymous memory would reach, as the copy is hollow; a new combination of old traits, or a count that passes a limit without doubling, other than [a socket's](a-longer-queue-passed-untried.md).

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +21,8 @@ import (
 //go:embed testdata/unrestorable.py
 var unrestorable string
 
-// startUnrestorable runs that program as the actor a, on the first of two workers, and saves it.
-func startUnrestorable(t *testing.T, hotMiB string, flags ...string) *localtest.Cluster {
+// startUnrestorable runs that program with the arguments as the actor a, on the first of two workers, and saves it.
+func startUnrestorable(t *testing.T, args string, flags ...string) *localtest.Cluster {
 	t.Helper()
 	if err := engine.CanNest(); err != nil {
 		t.Skip(err)
@@ -31,10 +32,10 @@ func startUnrestorable(t *testing.T, hotMiB string, flags ...string) *localtest.
 	resizeDisk(t, c, 2<<30)
 	c.Up(append(flags, "--workers=2")...)
 	run := []string{"run", "--name=a", "--node=worker-1"}
-	if hotMiB == "0" {
+	if strings.HasPrefix(args, "0") {
 		run = append(run, "--interval=0")
 	}
-	c.Run(append(run, "--", "unshare", "--map-root-user", "--net", "python3", "-c", unrestorable, hotMiB)...)
+	c.Run(slices.Concat(run, []string{"--", "unshare", "--map-root-user", "--net", "python3", "-c", unrestorable}, strings.Fields(args))...)
 	awaitStep(c, "before")
 	c.Checkpoint("a")
 	return c
@@ -62,14 +63,15 @@ func awaitNoTrialCopy(c *localtest.Cluster) {
 	})
 }
 
+// The cut differs from one that has passed its trial only by one more group.
 func TestACutThatCannotBeRestoredIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startUnrestorable(t, "0", "--lease=5s")
+	c := startUnrestorable(t, "0 full", "--lease=5s")
 	before := c.Inspect("a")
 	c.Run("exec", "a", "--", "touch", "/app/enter")
 	awaitStep(c, "inside")
 	for _, verb := range []string{"checkpoint", "suspend", "move"} {
-		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "cannot save a state whose restore fails") || !strings.Contains(err.Error(), "queue") {
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "cannot save a state whose restore fails") || !strings.Contains(err.Error(), "join") {
 			t.Fatalf("%s: %v", verb, err)
 		}
 	}

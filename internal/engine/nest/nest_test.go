@@ -68,7 +68,7 @@ func TestLostRights(t *testing.T) {
 	}
 	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
 		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy", "unmapped_file_ids",
-		"outside_socket", "high_ports", "own_ioctl", "left_semaphore", "low_limits", "gone_clients")
+		"outside_socket", "high_ports", "own_ioctl", "left_semaphore", "low_limits", "gone_clients", "queue_limits", "limits_put_back")
 }
 
 func TestFiles(t *testing.T) {

@@ -2,6 +2,7 @@ package nest
 
 import (
 	"errors"
+	"math"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -11,24 +12,28 @@ import (
 )
 
 const (
-	longestBacklog    = "core/somaxconn"
-	mostGroups        = "ipv4/igmp_max_memberships"
+	longestQueue      = "unix/max_dgram_qlen"
+	usualQueue        = 10
 	unprivilegedPorts = "ipv4/ip_unprivileged_port_start"
 	firstLocalPort    = 32768 // Of ip_local_port_range in a new namespace.
 )
 
-// networkSettings are those under /proc/sys/net that let a socket reach a state which it otherwise could not.
-// Each has its member of the kernel's struct net, and its value in a new namespace.
-var networkSettings = []struct {
-	name, member string
-	usual        uint64
-}{
-	{"unix/max_dgram_qlen", "unx.sysctl_max_dgram_qlen", 10},
-	{longestBacklog, "core.sysctl_somaxconn", 4096},
-	{mostGroups, "ipv4.sysctl_igmp_max_memberships", 20},
-	{unprivilegedPorts, "ipv4.sysctl_ip_prot_sock", 1024},
-	{"ipv4/ip_nonlocal_bind", "ipv4.sysctl_ip_nonlocal_bind", 0},
-	{"ipv6/ip_nonlocal_bind", "ipv6.sysctl.ip_nonlocal_bind", 0},
+// A networkSetting is one under /proc/sys/net that lets a socket reach a state which it otherwise could not.
+// The socket keeps that state when the setting is taken back, so a restore works under the laxest value and sets the saved one last.
+type networkSetting struct {
+	name string
+	// member is the setting's in the kernel's struct net.
+	member        string
+	usual, laxest int32
+}
+
+var networkSettings = []networkSetting{
+	{longestQueue, "unx.sysctl_max_dgram_qlen", usualQueue, usualQueue}, // Each socket keeps a copy: see [Restorer.VisitWithQueueLimit].
+	{"core/somaxconn", "core.sysctl_somaxconn", 4096, math.MaxInt32},
+	{"ipv4/igmp_max_memberships", "ipv4.sysctl_igmp_max_memberships", 20, math.MaxInt32},
+	{unprivilegedPorts, "ipv4.sysctl_ip_prot_sock", 1024, 0},
+	{"ipv4/ip_nonlocal_bind", "ipv4.sysctl_ip_nonlocal_bind", 0, 1},
+	{"ipv6/ip_nonlocal_bind", "ipv6.sysctl.ip_nonlocal_bind", 0, 1},
 }
 
 // readNetwork fills in a namespace from the struct net at that address.
@@ -39,46 +44,64 @@ func (n *Namespace) readNetwork(r *kernel.Reader, address uint64) {
 		if !kernel.Has("net", s.member) { // It may be built without IPv6.
 			continue
 		}
-		if value := r.Field("net", address, s.member); value != s.usual {
-			n.Settings[s.name] = int32(value)
+		if value := int32(r.Field("net", address, s.member)); value != s.usual {
+			n.Settings[s.name] = value
 		}
 	}
 }
 
-// setUpNetwork adds the calls by which a member makes a new network namespace like n.
+// setting returns the saved value of one of networkSettings.
+func (n *Namespace) setting(name string, usual int32) int32 {
+	if value, changed := n.Settings[name]; changed {
+		return value
+	}
+	return usual
+}
+
+// writeSetting adds the calls by which a member changes a setting, unless this host lacks that, as one without IPv6 does.
+func writeSetting(s *script.Script, name string, value int32) {
+	if path := "/proc/sys/net/" + name; unix.Access(path, unix.F_OK) == nil {
+		writeFile(s, path, strconv.Itoa(int(value)))
+	}
+}
+
+// setUpNetwork adds the calls by which a member readies a new network namespace for the sockets of n.
 func (n *Namespace) setUpNetwork(s *script.Script) {
 	if start := n.Settings[unprivilegedPorts]; start > firstLocalPort { // The kernel lets no local port be privileged.
 		writeFile(s, "/proc/sys/net/ipv4/ip_local_port_range", strconv.Itoa(int(start))+" 65535")
 	}
 	for _, setting := range networkSettings {
-		if value, changed := n.Settings[setting.name]; changed && !isLowered(setting.name, value, setting.usual) {
-			writeFile(s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))
-		}
+		writeSetting(s, setting.name, setting.laxest)
 	}
 	if n.LoopbackUp {
 		setLoopback(s, unix.IFF_UP)
 	}
 }
 
-// isLowered reports whether a setting is a limit that could fail a restore, and that no socket keeps a copy of.
-func isLowered(name string, value int32, usual uint64) bool {
-	return (name == longestBacklog || name == mostGroups) && int64(value) < int64(usual)
-}
-
-// lowerLimits sets those of a network namespace that setUpNetwork has left out.
-func (r *Restorer) lowerLimits(id ID) error {
+// finishNetwork gives a network namespace its saved settings.
+func (r *Restorer) finishNetwork(id ID) error {
 	var s script.Script
 	for _, setting := range networkSettings {
-		if value, changed := r.Get(id).Settings[setting.name]; changed && isLowered(setting.name, value, setting.usual) {
-			writeFile(&s, "/proc/sys/net/"+setting.name, strconv.Itoa(int(value)))
-		}
-	}
-	if s.Len() == 0 {
-		return nil
+		writeSetting(&s, setting.name, r.Get(id).setting(setting.name, setting.usual))
 	}
 	return r.Visit(id, func() error {
 		_, err := s.Run(r.init)
 		return err
+	})
+}
+
+// QueueLimit returns the limit on queued datagrams that a network namespace gave its new Unix sockets at the cut.
+func (s *State) QueueLimit(id ID) int32 { return s.Get(id).setting(longestQueue, usualQueue) }
+
+// VisitWithQueueLimit is like [Restorer.Visit] for a network namespace, whose new Unix sockets get that limit on queued datagrams.
+func (r *Restorer) VisitWithQueueLimit(id ID, limit int32, f func() error) error {
+	return r.Visit(id, func() error {
+		var s script.Script
+		writeSetting(&s, longestQueue, limit)
+		if _, err := s.Run(r.init); err != nil {
+			return err
+		}
+		return f()
 	})
 }
 

@@ -116,7 +116,9 @@ func (r *Restorer) makeOwnedBy(owner ID) error {
 				s.Add("host name", unix.SYS_SETHOSTNAME, string(n.Hostname), len(n.Hostname))
 				s.Add("domain name", unix.SYS_SETDOMAINNAME, string(n.Domain), len(n.Domain))
 			}
-			n.setUpNetwork(&s)
+			if n.Kind == Net {
+				n.setUpNetwork(&s)
+			}
 			if _, err = s.Run(h); err == nil {
 				r.files[ID(i+1)], err = Open(h, n.Kind)
 			}
@@ -240,11 +242,13 @@ func (r *Restorer) Spare() int32 {
 	return id
 }
 
-// Finish has each pid namespace go on from its last id, and sets the limits on namespaces. No task or namespace may be made afterwards.
+// Finish has each pid namespace go on from its last id, and sets the limits on namespaces and sockets. No task or namespace may be made afterwards.
 func (r *Restorer) Finish() error {
 	for i, n := range r.Namespaces {
-		if err := r.lowerLimits(ID(i + 1)); err != nil {
-			return err
+		if n.Kind == Net {
+			if err := r.finishNetwork(ID(i + 1)); err != nil {
+				return err
+			}
 		}
 		if n.Kind == User && len(n.Users.Limits) > 0 {
 			if err := r.As(ID(i+1), n.Users.setLimits); err != nil {

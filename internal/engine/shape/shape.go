@@ -12,8 +12,9 @@ import (
 	"sync"
 )
 
-// A Shape has the magnitude of each trait: 1, and one more for each doubling of a count or a size beyond the small.
-type Shape map[Context]uint8
+// A Shape has the magnitude of each trait: 1, and one more for each doubling of a count or a size beyond the small,
+// or for each thing of an exact count.
+type Shape map[Context]int
 
 // A Context identifies a trait, and what lies below it. The zero value is the top. It means nothing to another process.
 type Context uint64
@@ -37,7 +38,14 @@ func (s Shape) Add(c Context, v any) { s.add(c, reflect.ValueOf(v), whetherSet) 
 // AddCount notes that a context has n things.
 func (s Shape) AddCount(c Context, n int) { s.note(c, uint64(n)/fewThings) }
 
-func (s Shape) note(c Context, multiple uint64) { s[c] = max(s[c], 1+uint8(bits.Len64(multiple))) }
+// AddExact is like AddCount for things on which the kernel has a limit, so that one more can fail a restore.
+func (s Shape) AddExact(c Context, n int) {
+	if n > 0 {
+		s[c] = max(s[c], n)
+	}
+}
+
+func (s Shape) note(c Context, multiple uint64) { s[c] = max(s[c], 1+bits.Len64(multiple)) }
 
 func (s Shape) add(c Context, v reflect.Value, how reading) {
 	switch v.Kind() {

@@ -100,6 +100,32 @@ func (c *capture) addNested(s *sighting) (err error) {
 	return c.addUnix(s.Socket, s.com, s.names)
 }
 
+// readQueueLimit returns the copy of net.unix.max_dgram_qlen that a socket took when it was made.
+func readQueueLimit(fd int) (*int32, error) {
+	var r kernel.Reader
+	limit := int32(r.Field("sock", r.Field("socket", r.Field("file", r.File(fd), "private_data"), "sk"), "sk_max_ack_backlog"))
+	return &limit, r.Err
+}
+
+// queueLimit returns the limit under which a datagram socket of a sandbox's network is made again.
+func (r *Restored) queueLimit(u *Unix) int32 {
+	switch {
+	case u.Net == 0 || u.Type != unix.SOCK_DGRAM:
+		return 0
+	case u.QueueLimit != nil:
+		return *u.QueueLimit
+	}
+	return max(r.state.namespaces.QueueLimit(u.Net), int32(len(u.Queue))-1) // The kernel takes one more than the limit.
+}
+
+// withQueueLimit calls f, which makes sockets like u, while those get that limit.
+func (r *Restored) withQueueLimit(u *Unix, limit int32, f func() error) error {
+	if u.Net == 0 || u.Type != unix.SOCK_DGRAM {
+		return f()
+	}
+	return r.state.namespaces.VisitWithQueueLimit(u.Net, limit, f)
+}
+
 // saveNested follows linkUnix.
 func (c *capture) saveNested() error {
 	if len(c.networks.byID) == 0 {
@@ -143,9 +169,9 @@ func Prepare(sb *sandbox.Sandbox, st *State, init *tracee.Process, namespaces *n
 		if u.File == nil {
 			continue
 		}
-		fd, err := r.create(&u.Common)
+		err := r.createUnix(u)
 		if err == nil {
-			r.files[u.ID], err = r.bindUnix(fd, u.Name, u.File)
+			r.files[u.ID], err = r.bindUnix(r.fds[u.ID], u.Name, u.File)
 		}
 		if err != nil {
 			r.Close()
@@ -177,7 +203,19 @@ func (r *Restored) socketPairsIn(links []unixLink) error {
 	if r.state.namespaces == nil {
 		return r.socketPairs(creds, links)
 	}
-	return r.asMaker(creds, links[0].client.Net, func(creds Creds) error { return r.socketPairs(creds, links) })
+	return r.withQueueLimit(links[0].client, r.pairsQueueLimit(links[0]), func() error {
+		return r.asMaker(creds, links[0].client.Net, func(creds Creds) error { return r.socketPairs(creds, links) })
+	})
+}
+
+// pairsQueueLimit is like queueLimit for two sockets that one call makes. A closed one has no limit of its own.
+func (r *Restored) pairsQueueLimit(l unixLink) int32 {
+	if l.client.Closed {
+		return r.queueLimit(l.server)
+	} else if l.server.Closed {
+		return r.queueLimit(l.client)
+	}
+	return max(r.queueLimit(l.client), r.queueLimit(l.server))
 }
 
 // asMaker calls f with creds that name a process in a network namespace: the same one if it is there, and otherwise init.
@@ -191,9 +229,14 @@ func (r *Restored) asMaker(creds Creds, net nest.ID, f func(Creds) error) error 
 	})
 }
 
-// createUnix is like create. Landlock judges a connection by the domain in which its listener
-// was made, so a socket from within its holder's domain that has yet to get a name is made by that holder.
+// createUnix is like create.
 func (r *Restored) createUnix(u *Unix) error {
+	return r.withQueueLimit(u, r.queueLimit(u), func() error { return r.createInDomain(u) })
+}
+
+// createInDomain is like create. Landlock judges a connection by the domain in which its listener
+// was made, so a socket from within its holder's domain that has yet to get a name is made by that holder.
+func (r *Restored) createInDomain(u *Unix) error {
 	if !u.InDomain || !r.process(u.Creds).Landlocked {
 		_, err := r.create(&u.Common)
 		return err

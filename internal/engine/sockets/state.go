@@ -121,6 +121,8 @@ type Unix struct {
 	// Waiting lists the clients that a listener has yet to accept, oldest first.
 	Waiting []uint64  `cbor:",omitempty"`
 	Queue   []Message `cbor:",omitempty"`
+	// QueueLimit is how many datagrams the queue of one in a sandbox's network takes. It is nil from versions before 7.
+	QueueLimit *int32 `cbor:",omitempty"`
 	// Outbound is what a waiting client has sent.
 	Outbound []Message `cbor:",omitempty"`
 	// Reset is a pending ECONNRESET.

@@ -48,6 +48,11 @@ func (c *capture) addUnix(s Socket, com Common, names unixNames) (err error) {
 	if err := c.saveNames(s.FD, u, names); err != nil {
 		return err
 	}
+	if com.Net != 0 && com.Type == unix.SOCK_DGRAM {
+		if u.QueueLimit, err = readQueueLimit(s.FD); err != nil {
+			return err
+		}
+	}
 	if e.state == listening {
 		u.Listening, u.Backlog, u.Creds = true, e.out, u.peerCreds
 		return c.saveWaiting(s.FD, u)

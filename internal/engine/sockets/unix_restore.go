@@ -88,6 +88,7 @@ func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]
 		name           string
 		client, server Creds
 		net            nest.ID
+		queueLimit     int32
 	}
 	var groups []group
 	links, seen := map[group][]unixLink{}, map[uint64]bool{}
@@ -101,10 +102,11 @@ func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]
 			return nil, errors.New("two Unix sockets are connected to one that has no name")
 		}
 		seen[u.ID], seen[peer.ID] = true, true
-		l, g := unixLink{u, peer}, group{typ: u.Type, server: peer.Creds, net: u.Net}
+		l := unixLink{u, peer}
+		g := group{typ: u.Type, server: peer.Creds, net: u.Net, queueLimit: r.pairsQueueLimit(l)}
 		if u.Type != unix.SOCK_DGRAM && (u.Name != nil || peer.Name != nil) {
 			l.client, l.server = roles(u, peer, names)
-			g, accepted[l.server.ID] = group{u.Type, string(l.server.Name), l.client.Creds, l.server.Creds, l.client.Net}, true
+			g, accepted[l.server.ID] = group{u.Type, string(l.server.Name), l.client.Creds, l.server.Creds, l.client.Net, 0}, true
 		}
 		if links[g] = append(links[g], l); len(links[g]) == 1 {
 			groups = append(groups, g)

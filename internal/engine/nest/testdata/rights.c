@@ -162,6 +162,48 @@ static void long_queue(void) {
 	CHECK(atoi(get("/proc/sys/net/unix/max_dgram_qlen")) == 2000);
 }
 
+// fill returns how many datagrams a socket takes.
+static int fill(const struct sockaddr_un *address) {
+	int taken = 0, sender = socket(AF_UNIX, SOCK_DGRAM, 0);
+	while (sendto(sender, "x", 1, MSG_DONTWAIT, (void *)address, sizeof *address) == 1) taken++;
+	return taken;
+}
+
+// Each socket is made under another limit, and the namespace has a third by the time of the cut.
+static void queue_limits(void) {
+	const struct sockaddr_un named = {AF_UNIX, "\0named"}, file = {AF_UNIX, "/app/file"}, paired = {AF_UNIX, "\0paired"};
+	int pair[2];
+	enter(0, CLONE_NEWNET);
+	put("/proc/sys/net/unix/max_dgram_qlen", "100");
+	int full = socket(AF_UNIX, SOCK_DGRAM, 0);
+	put("/proc/sys/net/unix/max_dgram_qlen", "0");
+	int narrow = socket(AF_UNIX, SOCK_DGRAM, 0);
+	put("/proc/sys/net/unix/max_dgram_qlen", "30");
+	CHECK(!socketpair(AF_UNIX, SOCK_DGRAM, 0, pair));
+	put("/proc/sys/net/unix/max_dgram_qlen", "10");
+	CHECK(!bind(full, (void *)&named, sizeof named) && !bind(narrow, (void *)&file, sizeof file) && fill(&named) == 101);
+	restore_twice();
+	CHECK(fill(&named) == 0 && fill(&file) == 1 && atoi(get("/proc/sys/net/unix/max_dgram_qlen")) == 10);
+	CHECK(!bind(pair[0], (void *)&paired, sizeof paired) && !connect(pair[0], &(struct sockaddr){AF_UNSPEC}, sizeof(struct sockaddr)) && fill(&paired) == 31);
+	for (int i = 0; i < 101; i++) CHECK(recv(full, &(char){0}, 1, MSG_DONTWAIT) == 1);
+}
+
+// Settings are raised, used, and put back to what a new namespace has.
+static void limits_put_back(void) {
+	const struct sockaddr_in far = {AF_INET, htons(8000), {htonl(0x0a010203)}};
+	enter(0, CLONE_NEWNET);
+	set_loopback(IFF_UP);
+	put("/proc/sys/net/ipv4/igmp_max_memberships", "100"), put("/proc/sys/net/ipv4/ip_nonlocal_bind", "1");
+	int member = socket(AF_INET, SOCK_DGRAM, 0), server = socket(AF_INET, SOCK_STREAM, 0);
+	for (int i = 0; i < 25; i++) CHECK(!setsockopt(member, IPPROTO_IP, IP_ADD_MEMBERSHIP, &(struct ip_mreqn){{htonl(0xe0000100 + i)}, {0}, 1}, sizeof(struct ip_mreqn)));
+	CHECK(!bind(server, (void *)&far, sizeof far) && !listen(server, 1));
+	put("/proc/sys/net/ipv4/igmp_max_memberships", "20"), put("/proc/sys/net/ipv4/ip_nonlocal_bind", "0");
+	restore_twice();
+	FAILS(bind(socket(AF_INET, SOCK_DGRAM, 0), (void *)&far, sizeof far), EADDRNOTAVAIL);
+	CHECK(atoi(get("/proc/sys/net/ipv4/igmp_max_memberships")) == 20 && atoi(get("/proc/sys/net/core/somaxconn")) == 4096);
+	CHECK(atoi(get("/proc/sys/net/ipv4/ip_unprivileged_port_start")) == 1024);
+}
+
 static void rule_on_socket(void) {
 	listen_at(&socket_path, socket(AF_UNIX, SOCK_STREAM, 0));
 	int set = ruleset(WRITE, 0, 0);
@@ -276,5 +318,6 @@ int main(int argc, char **argv) {
 		{"loopback_down", loopback_down}, {"long_queue", long_queue}, {"rule_on_socket", rule_on_socket}, {"queues", queues}, {"orphan", orphan},
 		{"nested_orphan", nested_orphan}, {"owners", owners}, {"late_listener", late_listener}, {"idle_policy", idle_policy},
 		{"unmapped_file_ids", unmapped_file_ids}, {"outside_socket", outside_socket}, {"high_ports", high_ports},
+		{"queue_limits", queue_limits}, {"limits_put_back", limits_put_back},
 	}, argv);
 }
