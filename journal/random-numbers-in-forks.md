@@ -24,6 +24,7 @@ Those have the boot id to watch. [Every restore now reseeds](bugs/inventory-A4-o
 **A safer default.** BoringSSL and its relatives reseed when a flag under `MADV_WIPEONFORK` has been cleared, which only a fork did. Emptying all such memory at a failover was proposed, and not built: a program may keep a secret there from its children, and would lose it.
 So a failover or rollback clears only a mapping of one page that holds nothing but a 1 or a 2 in its first byte. At first any 8 bytes counted as a flag, until a tester (another model) pointed out that a PIN, a short password or a pointer fits those. A move or resume clears nothing.
 `TestARepeatedCutClearsAGeneratorsFlagAndKeepsSecrets` uses a program that does as BoringSSL's `fork_detect.c` does, which I read; no such library was run.
+That guess [has since been replaced](bugs/a-failover-cleared-a-programs-flag.md).
 
 **A preload for Node** was tried in an actor, with Node 20. Through `NODE_OPTIONS` it turned off the cache of both `randomUUID` functions, and a failover then repeated neither.
 But Node no longer started under its permission model, nor in a sandbox that hides the file. So it was not adopted.

@@ -142,7 +142,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		}
 		return nil, err
 	}
-	cut, err := k.finish(ctx, c.config.Stage)
+	cut, err := c.finish(ctx, p, k)
 	if err == nil {
 		err = c.memory.TryRebuild(ctx, k.Memory, lineage{new(*k.Tasks)})
 	}

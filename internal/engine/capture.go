@@ -25,7 +25,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // A capture is what one pause has read.
@@ -136,7 +135,7 @@ func (c *cutter) checkDebugged(p *pause) error {
 }
 
 // finish completes a capture while the actor runs again.
-func (k *capture) finish(ctx context.Context, to *stage.Stage) (_ *Cut, err error) {
+func (c *cutter) finish(ctx context.Context, p *pause, k *capture) (_ *Cut, err error) {
 	cut := &Cut{state: &k.state}
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
@@ -158,12 +157,12 @@ func (k *capture) finish(ctx context.Context, to *stage.Stage) (_ *Cut, err erro
 	if err := errors.Join(k.checkSegments(), k.checkCode()); err != nil {
 		return nil, err
 	}
-	output, err := k.spillOutput(to)
+	output, err := k.spillOutput(c.config.Stage)
 	if err != nil {
 		return nil, err
 	}
 	cut.Spaces = slices.Concat(cut.Spaces, shared, output)
-	k.CPU = k.neededFeatures()
+	k.CPU, k.FlagPointers = k.neededFeatures(), c.flags.note(c.ctx, &k.state, p.Procs)
 	cut.HostFiles, cut.Needs = k.Files.HostFiles(), k.CPU
 	if cut.State, err = cbor.Marshal(&k.state); err != nil {
 		return nil, fmt.Errorf("encode the state: %w", err)

@@ -18,7 +18,7 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	for _, p := range s.Tasks.Processes {
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
-	site.Forked, site.Repeated, site.Hollow = t.forked(s), t.repeated, t.hollow
+	site.Forked, site.Hollow = t.forked(s), t.hollow
 	points, err := s.returnPoints(ctx, site.Source)
 	if err != nil {
 		return nil, err
@@ -52,5 +52,5 @@ func rebuildRoom(s *state) int64 { return 64<<20 + int64(len(s.Tasks.Processes))
 func (t *Tree) LeaveHollow() { t.hollow = true }
 
 // Repeat tells the Restore that follows that the actor may have run on from its cut before,
-// as until a failover or a rollback. Random generators that watch for a fork then reseed.
+// as until a failover or a rollback. Known random generators that watch for a fork then reseed.
 func (t *Tree) Repeat() { t.repeated = true }

@@ -174,6 +174,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
+		{"random numbers", func() error { return t.clearForkFlags(ctx, s, tree.Procs, src) }},
 		{"watches", descriptors.Watch},
 		{"sandboxes", nested.finish},
 		{"boot id", func() error { return t.announceFork(s) }},

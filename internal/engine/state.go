@@ -37,6 +37,8 @@ type state struct {
 	// Histories and Limited are as the last restore left them. Tasks has the processor time since.
 	Histories []procstat.History `cbor:",omitempty"`
 	Limited   []processorLimit   `cbor:",omitempty"`
+	// FlagPointers saves a restore the search of some files.
+	FlagPointers flagPointers `cbor:",omitempty"`
 
 	Tasks       *task.State
 	Memory      *memory.State

@@ -89,6 +89,7 @@ type Tree struct {
 	starts   *procstat.Server // Shows restored processes their start times, or is nil.
 	hollow   bool             // See LeaveHollow.
 	repeated bool             // See Repeat.
+	flags    flagSearch
 
 	continued bool // See Continue.
 

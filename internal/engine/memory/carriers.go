@@ -97,7 +97,7 @@ type estate struct {
 func findLayers(ctx context.Context, state *State, site Site) (layers []layer, apart uint64, seams [][]seam, _ error) {
 	seams = make([][]seam, len(state.Spaces))
 	excluded := Droppable
-	if site.Forked || site.Repeated {
+	if site.Forked {
 		excluded |= WipeOnFork
 	}
 	for s, parcels := range findParcels(state, site.Source, excluded) {

@@ -30,8 +30,6 @@ type Site struct {
 	Source  page.Source
 	// Forked says that the tree is a copy, in which memory under MADV_WIPEONFORK begins empty.
 	Forked bool
-	// Repeated says that the tree may have run on from this cut before.
-	Repeated bool
 	// Hollow says that the tree will never run, so that memory which could be loaded on demand is left out.
 	Hollow bool
 	// ClockData may be nil. ReturnPoints has, by space, where code goes on that may be in a clock reading which was not sent back.

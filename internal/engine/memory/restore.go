@@ -354,11 +354,10 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	wiped, err := r.wiped(ctx, content)
-	if err != nil {
-		return err
+	wiped := spans(r.Mappings, func(m *Mapping) bool { return r.Hollow && r.mayWait(m) })
+	if r.Forked {
+		wiped = wiped.Union(WipedOnFork(r.Mappings))
 	}
-	wiped = wiped.Union(spans(r.Mappings, func(m *Mapping) bool { return r.Hollow && r.mayWait(m) }))
 	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) error {
 		return eachMapped(r.Mappings, p, addr, func(m *Mapping, p []byte, addr uint64) error {
 			if m.Kind == Anonymous {

@@ -1,4 +1,4 @@
-// Package reseed makes OpenSSL's generators in a restored actor take new seeds.
+// Package reseed makes the generators of OpenSSL, BoringSSL and AWS-LC in a restored actor take new seeds. For the last two, see flags.go.
 //
 // OpenSSL asks for its process's id before it draws, and reseeds from the kernel if that has changed. A copy of an
 // actor keeps its ids. So OpenSSL, and nothing else in the process, is pointed at a getpid that adds a random number.
@@ -32,6 +32,9 @@ const leastSize = 1 << 20
 
 // operandSize is that of a relative jump.
 const operandSize = 4
+
+// endBranch is ENDBR64, with which a function may begin.
+const endBranch = "\xf3\x0f\x1e\xfa"
 
 // The new getpid is MOV EAX, 39; SYSCALL; ADD EAX, salt; RET.
 const codeSize = 13
@@ -139,7 +142,7 @@ func onlyJump(f *elffile.File, name string) uint64 {
 	if _, err := section.ReadAt(body, int64(s.Value-section.Addr)); err != nil {
 		return 0
 	}
-	body = bytes.TrimPrefix(body, []byte{0xf3, 0x0f, 0x1e, 0xfa})       // ENDBR64
+	body = bytes.TrimPrefix(body, []byte(endBranch))
 	body = bytes.TrimPrefix(body, []byte{0x55, 0x48, 0x89, 0xe5, 0x5d}) // a frame that is left at once
 	if len(body) != 1+operandSize || body[0] != jump {
 		return 0
