@@ -121,13 +121,13 @@ func (t *Tree) clusterVersion() version.Version {
 
 // checkDebugged waits out the traced threads that some worker of the cluster could not give back to their debuggers.
 func (c *cutter) checkDebugged(p *pause) error {
-	if c.clusterVersion() >= version.DebuggedJobs {
+	if c.clusterVersion() >= version.DebuggedEvents {
 		return nil
 	}
 	for _, process := range p.Procs {
 		for _, t := range process.Threads {
-			if d := t.Debug; d != nil && (d.Continued || d.StopWaits) {
-				return fmt.Errorf("job control is stopping pid %d, which a debugger is tracing: %w", t.NSTid, obstacle.Busy)
+			if d := t.Debug; d != nil && (d.MidCall() || d.Stop == tracee.AtJobStop || t.Vforked != nil) {
+				return fmt.Errorf("a debugger holds pid %d at a stop that is saved only after the cluster's upgrade: %w", t.NSTid, obstacle.Busy)
 			}
 		}
 	}

@@ -79,12 +79,12 @@ func TestACutFailsNoCallOfATracedThreadWhoseJobIsBeingStopped(t *testing.T) {
 func TestJobControlUnderADebuggerIsSaved(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	for _, story := range []string{"continued attach", "continued seize", "stop_waits attach"} {
+	for _, story := range []string{"continued attach", "continued seize", "stop_waits attach", "held attach", "held seize"} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
 			a := enginetest.New(t)
 			out := a.StartC("testdata/debugged_jobs.c", strings.Fields(story)...)
-			for step := range 2 { // The thread waits in a call, and then at a signal.
+			for step := range 2 + strings.Count(story, "held") { // The thread waits in a call, and then at a signal.
 				out.ExpectCount("ready\n", step+1)
 				a.Cut()
 				a.Move()

@@ -106,8 +106,6 @@ func TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6(t *testing.T) {
 	must(t, a.Tree.Restore(t.Context(), a.Last.State, a.Store))
 }
 
-func TestKnownAThreadThatItsDebuggerHoldsAtItsJobsStopIsNotSaved(t *testing.T) {
-	a := enginetest.New(t)
-	a.StartC("testdata/debugged_jobs.c", "held", "attach").Expect("ready\n")
-	a.Cut()
+func TestKnownACutTakesAnEventsMessageAway(t *testing.T) {
+	enginetest.RunC(t, "testdata/events.c", "late_message", "attach")
 }

@@ -83,8 +83,8 @@ const StoredHolds Version = 6
 // SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
 const SealedIndex Version = 6
 
-// DebuggedJobs is the first version whose cuts may hold a traced thread that runs in a stopped job, or that a SIGSTOP waits for.
-const DebuggedJobs Version = 6
+// DebuggedEvents is the first version whose cuts may hold a traced thread in the middle of a fork or an exec, or at its job's stop.
+const DebuggedEvents Version = 7
 
 // UnsentExits is the first version whose controllers keep and show that an exited actor has left bytes unsent.
 const UnsentExits Version = 7

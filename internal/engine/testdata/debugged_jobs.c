@@ -30,7 +30,11 @@ int main(int argc, char **argv) {
 	CHECK(seizes ? !ptrace(PTRACE_SEIZE, child, 0, 0) && !kill(child, SIGSTOP) : !ptrace(PTRACE_ATTACH, child, 0, 0));
 	CHECK(next() >> 8 == SIGSTOP);
 	if (!strcmp(argv[1], "continued")) expect_job_stop(resume(SIGSTOP));
-	if (!strcmp(argv[1], "held")) expect_job_stop(resume(SIGSTOP)), await_test();
+	if (!strcmp(argv[1], "held")) {
+		int status = resume(SIGSTOP);
+		await_test();
+		expect_job_stop(status);
+	}
 	CHECK(!ptrace(PTRACE_CONT, child, 0, 0));
 	await_test();
 	if (!strcmp(argv[1], "stopped_in_a_pause")) {

@@ -29,7 +29,7 @@ type Debugging struct {
 	Debugger pidns.ActorPID
 	Seized   bool   `cbor:",omitempty"`
 	Options  uint64 `cbor:",omitempty"`
-	// Stop is where the thread is, and Info the signal that it is about to take there, if any.
+	// Stop is where the thread is, and Info the signal that it is about to take there, or the event that the stop stands in for.
 	Stop DebugStop
 	Info []byte `cbor:",omitempty"`
 	// Emulated says that the call at whose entry it is will not be made.
@@ -51,16 +51,20 @@ type Debugging struct {
 // listens reports whether job control has stopped the thread, and its debugger waits for that to end.
 func (d *Debugging) listens() bool { return d.Resume == unix.PTRACE_LISTEN }
 
+// MidCall reports whether the thread's stop stands in for an event's.
+func (d *Debugging) MidCall() bool { return d.Stop == AtEntry && d.Info != nil }
+
 // A DebugStop is a kind of ptrace stop. The values are part of the stored format.
 type DebugStop int
 
-// The stops that can be made again. Those for other events, in the middle of a call, cannot.
+// The stops that can be made again. See debugged_event.go for those in the middle of a call.
 const (
 	AtTrap DebugStop = iota // As after PTRACE_INTERRUPT.
 	AtEntry
 	AtExit
 	AtSignal
-	AtFilter // A seccomp filter has asked for the debugger. Only format 4 has it.
+	AtFilter  // A seccomp filter has asked for the debugger. Only format 4 has it.
+	AtJobStop // It has taken its part in a job control stop, and its debugger does not listen.
 )
 
 // ErrDebugged is the error of [StopThread] for a thread that stops only with its debugger.
@@ -68,8 +72,8 @@ var ErrDebugged = fmt.Errorf("a debugger is tracing it: %w", obstacle.Busy)
 
 // borrowDebugged takes over the threads that seizing has found traced. All others are stopped.
 func (s *stopper) borrowDebugged() error {
+	var lent, vforking []*loan
 	for tid := range s.debugged {
-		delete(s.debugged, tid)
 		status, err := hostproc.ReadStatus(tid)
 		if err != nil || status.TracerPid == 0 {
 			continue
@@ -83,28 +87,42 @@ func (s *stopper) borrowDebugged() error {
 		case debugger == nil || debugger.state != stopped:
 			continue // A later round finds both.
 		}
-		if err := s.alone(debugger, func() error { return s.borrow(tid, debugger) }); err != nil {
-			return fmt.Errorf("pid %d, which a debugger is tracing: %w", status.NSTid, err)
+		l := &loan{Thread: &Thread{Tid: tid, NSTid: status.NSTid, Status: status, tracer: debugger.tracer, state: ended}, debugger: debugger}
+		if l.hold, err = s.findHold(status, tid, debugger); err != nil {
+			return l.explain(err)
+		} else if l.hold.vforked != 0 {
+			vforking = append(vforking, l)
+		} else {
+			lent = append(lent, l)
+		}
+	}
+	clear(s.debugged)
+	for _, l := range append(lent, vforking...) { // The child of a vfork must have stopped first.
+		if err := s.alone(l.debugger, func() error { return s.borrow(l) }); err != nil {
+			return l.explain(err)
 		}
 	}
 	return nil
 }
 
+func (l *loan) explain(err error) error {
+	return fmt.Errorf("pid %d, which a debugger is tracing: %w", l.NSTid, err)
+}
+
 // borrow stops a thread through its debugger, and makes it one of the group's.
-func (s *stopper) borrow(tid pidns.HostPID, debugger *Thread) (err error) {
-	l := &loan{Thread: &Thread{Tid: tid, tracer: debugger.tracer, state: ended, Debug: &Debugging{Debugger: debugger.NSTid}}, debugger: debugger}
+func (s *stopper) borrow(l *loan) error {
 	t := l.Thread
-	if t.Status, err = hostproc.ReadStatus(tid); err != nil {
-		return err
-	}
-	t.NSTid = t.Status.NSTid
-	p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(tid))
+	t.Debug = &Debugging{Debugger: l.debugger.NSTid}
+	p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
 	defer func() { p.close(); t.Process = nil }()
 	if err := kernel.Load(); err != nil {
 		return Unsupported("it on this kernel (%v)", err)
 	}
 	if err := l.checkReturnable(); err != nil { // Before the debugger could notice anything.
 		return err
+	}
+	if l.hold.vforked != 0 {
+		return s.keepVforking(l, s.threads[l.hold.vforked])
 	}
 	stray, err := l.halt()
 	if err == nil {
@@ -127,6 +145,14 @@ func (s *stopper) borrow(tid pidns.HostPID, debugger *Thread) (err error) {
 		return err
 	}
 	s.owe(l)
+	if status, err := hostproc.ReadStatus(t.Tid); err == nil { // The loan switches the thread many times more.
+		s.naps[t.Tid] = s.naps[t.Tid].EndedAt(status.VoluntarySwitches)
+	}
+	if l.hold.event != 0 {
+		if err := l.finishEvent(); err != nil {
+			return err
+		}
+	}
 	if err := l.detachParked(parked, stray); err != nil {
 		return err
 	}
@@ -149,19 +175,40 @@ func (l *loan) checkReturnable() (err error) {
 // Bits of a thread's syscall_work.
 const syscallTrace, emulates, steps = 1 << 2, 1 << 3, 1 << 6
 
+// trapPending has the bits of a thread's jobctl that ask for a trap.
+const trapPending = 3 << 19
+
+func (l *loan) readOptions(task kernel.Struct) {
+	const seized, optionShift = 0x10000, 3
+	flags := task.Number("ptrace")
+	l.Debug.Seized, l.Debug.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
+}
+
+// resumeRequest returns the request under which a traced thread runs.
+func resumeRequest(task kernel.Struct) int {
+	if task.Number("thread_info.syscall_work")&syscallTrace != 0 {
+		return unix.PTRACE_SYSCALL
+	}
+	return unix.PTRACE_CONT
+}
+
+func hasWatchpoints(task kernel.Struct) bool {
+	return task.Number("thread.ptrace_dr7")&0xff != 0 || slices.ContainsFunc(task.Bytes("thread.ptrace_bps"), func(b byte) bool { return b != 0 })
+}
+
 // halt brings the thread to some ptrace stop. It returns the signal that it has sent for that, if any.
 func (l *loan) halt() (sent unix.Signal, err error) {
-	const seized, optionShift, trapPending, listening = 0x10000, 3, 3 << 19, 1 << 22
+	const listening = 1 << 22
 	d := l.Debug
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		var r kernel.Reader
 		task := r.Task(l.Tid, 0)
-		flags, work, trapping := task.Number("ptrace"), task.Number("thread_info.syscall_work"), task.Number("jobctl")&trapPending != 0
+		work, trapping := task.Number("thread_info.syscall_work"), task.Number("jobctl")&trapPending != 0
 		status, err := hostproc.ReadStatus(l.Tid)
 		if err != nil || r.Err != nil || status.State == 'Z' {
 			return sent, hostproc.ErrGone
 		}
-		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
+		l.readOptions(task)
 		interrupts := d.Seized && jobOf(&r, task) != jobStopped // There an interrupt looks like the job's stop.
 		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
 		leave := trapping || work&(emulates|steps) != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
@@ -181,9 +228,7 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		case d.Resume != 0 || leave || risky:
 			continue
 		}
-		if d.Resume = unix.PTRACE_CONT; work&syscallTrace != 0 {
-			d.Resume = unix.PTRACE_SYSCALL
-		}
+		d.Resume = resumeRequest(task)
 		if interrupts {
 			err = l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0))
 		} else {
@@ -218,12 +263,15 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	d, mask, rseq := l.Debug, make([]byte, 8), make([]byte, 24)
 	err = l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_GETREGS, 0, amd64.RegsBytes(&l.Regs)),
 		l.request(unix.PTRACE_GETSIGMASK, 8, mask), l.request(unix.PTRACE_GET_RSEQ_CONFIGURATION, len(rseq), rseq))
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESRCH) {
+	lacksInfo := errors.Is(err, unix.EINVAL) // Only a job control stop of a thread that was not seized does.
+	if lacksInfo && d.Resume == 0 {
+		err = nil
+	} else if lacksInfo || errors.Is(err, unix.ESRCH) {
 		return 0, fmt.Errorf("job control has stopped it: %w", obstacle.Busy)
 	}
 	var r kernel.Reader
 	task := r.Task(l.Tid, 0)
-	message, control, work := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7"), task.Number("thread_info.syscall_work")
+	message, work := task.Number("ptrace_message"), task.Number("thread_info.syscall_work")
 	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
 	l.filters = seccomp.Of(&r, task, l.tracer.group.options.Filters)
 	if err = errors.Join(err, r.Err); err != nil {
@@ -236,9 +284,15 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 		}
 	case code>>8 == unix.PTRACE_EVENT_STOP && d.listens():
 		d.Stop = AtTrap
+	case lacksInfo && !d.Reported && task.Number("exit_code") != uint64(unix.SIGSTOP): // Only SIGSTOP is sure to make it again.
+		return 0, fmt.Errorf("the debugger has yet to hear of its stop: %w", obstacle.Busy)
+	case lacksInfo, code>>8 == unix.PTRACE_EVENT_STOP && d.Resume == 0 && task.Number("jobctl")&trapPending == 0:
+		d.Stop = AtJobStop
+	case eventIn(code) != 0 && (eventIn(code) == l.hold.event || work&emulates != 0 && message == unix.PTRACE_EVENTMSG_SYSCALL_ENTRY):
+		l.inspectEvent(l.hold.event, info[:])
 	case code == unix.PTRACE_EVENT_SECCOMP<<8|int32(unix.SIGTRAP) && l.interrupted().HasSyscallAt(l.Regs.Rip-2):
 		d.Stop, d.Resume = AtFilter, 0
-	case code > 0xff || info.Signal() == unix.SIGCONT:
+	case code > 0xff && (eventIn(code) == 0 || message != 0) || info.Signal() == unix.SIGCONT:
 		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, obstacle.Busy)
 	case message == unix.PTRACE_EVENTMSG_SYSCALL_ENTRY:
 		d.Stop, d.Resume, d.Emulated = AtEntry, 0, work&emulates != 0
@@ -261,7 +315,7 @@ func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
 	if d.Resume != 0 {
 		restart.UndoInterruption(&l.Regs)
 	}
-	if control&0xff != 0 || slices.ContainsFunc(task.Bytes("thread.ptrace_bps"), func(b byte) bool { return b != 0 }) {
+	if hasWatchpoints(task) {
 		d.Watchpoints = map[int]uint64{}
 		for _, n := range watchRegisters {
 			value := make([]byte, 8)

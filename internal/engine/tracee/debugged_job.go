@@ -8,6 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // No mask keeps a borrowed thread from taking a SIGSTOP, or its part in its job's stop.
@@ -54,10 +55,33 @@ func (l *loan) inspectJob(stray unix.Signal) error {
 	job, owesPart := l.readJob()
 	waits := status.Pending&stopBit != 0 && stray != unix.SIGSTOP
 	d.Continued, d.StopWaits = job == jobStopped, waits && !d.Seized && stray == 0
-	if job == jobStopping || owesPart || waits != d.StopWaits || status.SharedPending&stopBit != 0 {
+	if job == jobStopping || owesPart || waits != d.StopWaits || status.SharedPending&stopBit != 0 || d.Stop == AtJobStop && !d.Continued {
 		return fmt.Errorf("job control is stopping it: %w", obstacle.Busy)
 	}
 	return nil
+}
+
+// joinJobStop returns the debugger's calls that take a newly attached thread to its job's stop. A seized one is there already.
+// Any other takes its attach's SIGSTOP, which asks its siblings to stop once more: see [loan.rejoinJobStop].
+func (l *loan) joinJobStop() []inject.Call {
+	if job, _ := l.readJob(); l.Debug.Seized || job == jobRuns {
+		return nil
+	}
+	return []inject.Call{l.request(unix.PTRACE_CONT, 0, int(unix.SIGSTOP)), l.await(unix.WNOWAIT)}
+}
+
+// rejoinJobStop has a thread that is back at its job's stop take the part that a sibling's return has asked of it.
+func (l *loan) rejoinJobStop() error {
+	job, owesPart := l.readJob()
+	switch {
+	case job == jobRuns && l.Debug.Seized && l.Debug.Reported: // The debugger must hear of a SIGCONT in the pause once it listens.
+		return unix.Kill(int(l.Tid), unix.SIGCONT)
+	case !owesPart:
+		return nil
+	case l.Debug.Reported:
+		return l.debugger.Run(l.request(unix.PTRACE_CONT, 0, 0), l.await(0))
+	}
+	return l.debugger.Run(l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT))
 }
 
 // repeatStop sends a thread that has been given back the SIGSTOP that waited for it, or one for a stop that it has joined during the loan.

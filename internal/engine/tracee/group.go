@@ -149,7 +149,7 @@ func (g *Group) Check() error {
 		}
 		for _, t := range tr.threads {
 			if t.state == vforking {
-				if status, _ := hostproc.ReadStatus(t.Tid); status.State != 'D' {
+				if status, _ := hostproc.ReadStatus(t.Tid); !t.stillVforks(status.State) {
 					return hostproc.ErrGone
 				}
 			}

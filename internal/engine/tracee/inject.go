@@ -309,8 +309,13 @@ func (g *Group) patience() time.Duration {
 func (t *Thread) await() (ptrace.Event, error) {
 	g := t.Process.group
 	var sleep unbrokenSleep
+	var starvedFor time.Duration // No limit counts that time in a tree with loans.
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		e, err := t.poll()
+		if b.Elapsed()-starvedFor > callPatience && g.indebted.Load() && g.starved(t) {
+			starvedFor = b.Elapsed()
+		}
+		waited := b.Elapsed() - starvedFor
 		switch {
 		case err != nil:
 			return e, err
@@ -320,16 +325,16 @@ func (t *Thread) await() (ptrace.Event, error) {
 			return e, hostproc.ErrGone
 		case e.IsStop():
 			return e, nil
-		case b.Elapsed() > g.patience() && g.ctx.Err() != nil:
+		case waited > g.patience() && g.ctx.Err() != nil:
 			err = g.ctx.Err()
-			if status, _ := hostproc.ReadStatus(t.Tid); b.Elapsed() > callLimit && status.State == 'S' {
+			if status, _ := hostproc.ReadStatus(t.Tid); waited > callLimit && status.State == 'S' {
 				err = fmt.Errorf("%w: %w", ErrBlocked, err)
 			}
 		case b.Elapsed() > astrayPatience && g.astray.Load() && !t.Process.made:
 			err = fmt.Errorf("no answer from several threads: %w", obstacle.Busy)
-		case b.Elapsed() > callLimit && !t.Process.made:
+		case waited > callLimit && !t.Process.made:
 			err = fmt.Errorf("no answer in %v: %w", callLimit, obstacle.Busy)
-		case b.Elapsed() > callLimit && sleep.lasts(t.Tid):
+		case waited > callLimit && sleep.lasts(t.Tid):
 			err = ErrBlocked
 		default:
 			continue

@@ -18,6 +18,7 @@ import (
 type loan struct {
 	*Thread
 	debugger *Thread
+	hold     hold
 	parking  uint64 // The address of its loop.
 	filters  seccomp.Filters
 	returned bool // The debugger traces it again, and it is stopped.
@@ -269,12 +270,17 @@ func (l *loan) leadToStop(sig unix.Signal) (calls []inject.Call) {
 		calls = slices.Concat(calls, next(unix.PTRACE_SYSEMU), next(unix.PTRACE_SYSCALL))
 	case stop == AtTrap:
 		calls = nil
+	case stop == AtJobStop:
+		calls = l.joinJobStop()
 	case stop == AtSignal:
 		calls = []inject.Call{l.request(unix.PTRACE_SETSIGMASK, 8, amd64.Words(amd64.AllSignals&^(1<<(sig-1))))}
 		if sig < firstRealTime {
 			calls = append(calls, inject.NewCall(unix.SYS_TKILL, l.id(), sig))
 		}
-		calls = slices.Concat(calls, next(unix.PTRACE_CONT), []inject.Call{l.request(unix.PTRACE_SETSIGINFO, 0, d.Info)})
+		calls = append(calls, next(unix.PTRACE_CONT)...)
+	}
+	if d.Info != nil {
+		calls = append(calls, l.request(unix.PTRACE_SETSIGINFO, 0, d.Info))
 	}
 	return append(calls, from(regs))
 }
@@ -310,10 +316,10 @@ func (l *loan) listen() error {
 	return err
 }
 
-// eachLoan calls f for every loan, with a debugger that can make calls. A thread that has been killed is
+// eachLoan calls f for each of loans, with a debugger that can make calls. A thread that has been killed is
 // passed over. After any other failure the tree is killed, and so restored: it must not run on without its debugger.
-func (g *Group) eachLoan(f func(*loan) error) (err error) {
-	for _, l := range g.loans {
+func (g *Group) eachLoan(loans []*loan, f func(*loan) error) (err error) {
+	for _, l := range loans {
 		failure := g.alone(l.debugger, func() error { return f(l) })
 		if status, _ := hostproc.ReadStatus(l.Tid); failure != nil && status.State != 0 && status.State != 'Z' {
 			err = errors.Join(err, fmt.Errorf("give pid %d back to its debugger: %w", l.NSTid, failure))
@@ -331,12 +337,22 @@ func (g *Group) returnLoans() error {
 	if g.discard {
 		return nil
 	}
-	return g.eachLoan(func(l *loan) error {
-		if l.returned {
-			return nil
+	// The way back to a job's stop stops the thread's siblings, of which only those at that stop may have been given back.
+	var atJobStop, others []*loan
+	for _, l := range g.loans {
+		if !l.returned && l.Debug.Stop == AtJobStop {
+			atJobStop = append(atJobStop, l)
+		} else if !l.returned {
+			others = append(others, l)
 		}
-		return errors.Join(l.giveBack(), l.debugger.do(l.debugger.unmapScratch))
-	})
+	}
+	tidily := func(step func(*loan) error) func(*loan) error {
+		return func(l *loan) error { return errors.Join(step(l), l.debugger.do(l.debugger.unmapScratch)) }
+	}
+	if err := g.eachLoan(slices.Concat(atJobStop, others), tidily((*loan).giveBack)); err != nil {
+		return err
+	}
+	return g.eachLoan(atJobStop, tidily((*loan).rejoinJobStop))
 }
 
 // settleLoans is the last step before the threads are let go.
@@ -347,7 +363,7 @@ func (g *Group) settleLoans() error {
 	if err := g.returnLoans(); err != nil {
 		return err
 	}
-	err := g.eachLoan((*loan).resume)
+	err := g.eachLoan(g.loans, (*loan).resume)
 	g.loans = nil
 	return errors.Join(err, g.stakeRoot(false))
 }
@@ -362,6 +378,15 @@ func (g *Group) stakeRoot(staked bool) error {
 		stake.Tid = g.root
 	}
 	return g.tracers[0].do(func() error { return g.tracers[0].ask(stake) })
+}
+
+// starved reports whether t, or a thread for which a debugger may be waiting, waits only for a processor.
+func (g *Group) starved(t *Thread) bool {
+	runnable := func(t *Thread) bool {
+		status, _ := hostproc.ReadStatus(t.Tid) // One that has gone has no state.
+		return status.State == 'R'
+	}
+	return runnable(t) || slices.ContainsFunc(g.loans, func(l *loan) bool { return l.debugger == t && runnable(l.Thread) })
 }
 
 // id returns what its debugger knows the thread by.

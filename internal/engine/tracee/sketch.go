@@ -33,7 +33,7 @@ type sketch struct {
 type pulse struct{ address, switches, state uint64 }
 
 // Bits of a task's state. Those above stateBits only qualify these.
-const interruptible, taskTraced, zombie, stateBits = 1, 8, 0x20, 0x7ff
+const interruptible, taskStopped, taskTraced, zombie, stateBits = 1, 4, 8, 0x20, 0x7ff
 
 // A pulseQuery is a query of a task that begins with its pulse.
 type pulseQuery struct {

@@ -63,6 +63,8 @@ type sighting struct {
 	fresh    bool      // That began since the stop before.
 	// restless counts the stops that will still include it, since it has woken in a pause.
 	restless int
+	// heldSince is when a stop first found it in its present hold, or zero.
+	heldSince time.Time
 }
 
 // follow takes over what still holds of the sighting before, if there was one.
@@ -71,7 +73,7 @@ func (seen *sighting) follow(old *sighting) {
 		return
 	}
 	if seen.restless = max(old.restless-1, 0); old.pulse == seen.pulse {
-		seen.sleep, seen.heldFile = old.sleep, old.heldFile
+		seen.sleep, seen.heldFile, seen.heldSince = old.sleep, old.heldFile, old.heldSince
 	}
 }
 

@@ -337,11 +337,12 @@ func (s *stopper) survey(tr *tracer) (err error) {
 			return err
 		}
 		t.switches = t.Status.VoluntarySwitches
-		if t.Status.State == 't' && t.Status.TracerPid != tr.holder {
-			return replaced(t.Status)
-		}
-		if t.state == vforking && t.Status.State == 'D' {
+		if t.state == vforking && t.stillVforks(t.Status.State) {
 			t.Mask = t.Status.Blocked
+		} else if t.state == vforking && t.Debug != nil { // No tracer of the group's could wait for it.
+			return errVforking
+		} else if t.Status.State == 't' && t.Status.TracerPid != tr.holder {
+			return replaced(t.Status)
 		} else if t.state == vforking || t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
 			t.state, t.Vforked = running, nil
 			continue

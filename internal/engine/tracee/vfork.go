@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -24,13 +25,23 @@ const vforkPatience = 10 * time.Millisecond
 // errVforking is the error of any request to such a parent.
 var errVforking = fmt.Errorf("it waits for the exec of a child: %w", obstacle.Busy)
 
+// awaitsExec reports whether parent has made child by a vfork that is not over.
+func awaitsExec(parent, child pidns.HostPID) bool {
+	var r kernel.Reader
+	onStack := r.Task(child, 0).Number("vfork_done")-r.Task(parent, 0).Number("stack") < 16<<10
+	return r.Err == nil && onStack
+}
+
+// stillVforks reports whether a thread that was counted as stopped in a vfork may be there in that state. A debugger can hold it just before the wait.
+func (t *Thread) stillVforks(state byte) bool { return state == 'D' || state == 't' && t.Debug != nil }
+
 // holdVforking counts t as stopped if it waits for that stopped child, and reports whether it does.
 func (t *Thread) holdVforking(child *Thread) bool {
 	var r kernel.Reader
-	task := r.Task(t.Tid, 0)
-	if done := r.Task(child.Tid, 0).Number("vfork_done"); done-task.Number("stack") >= 16<<10 { // The wait is on its stack.
+	if !awaitsExec(t.Tid, child.Tid) {
 		return false
 	}
+	task := r.Task(t.Tid, 0)
 	frame := r.Registers(task)
 	copy(amd64.RegsBytes(&t.Regs), r.Bytes(frame.Address, 21*8))
 	t.Regs.Cs, t.Regs.Ss = t.Regs.Cs&0xffff, t.Regs.Ss&0xffff
@@ -78,8 +89,13 @@ func (t *Thread) AwaitVfork(child *Thread) error {
 	entry := p.Here()
 	p.Syscall(unix.SYS_FUTEX, word, futexWait, 1, 0)
 	p.Load(amd64.RCX, word)
-	p.Emit(0xe3, 2)                      // JRCXZ past the jump
-	p.Emit(0xeb, byte(entry-p.Here()-2)) // JMP back
+	p.Emit(0xe3, 2)                                                          // JRCXZ past the jump
+	p.Emit(0xeb, byte(entry-p.Here()-2))                                     // JMP back
+	if t.Debug != nil && t.Debug.Options&unix.PTRACE_O_TRACEVFORKDONE != 0 { // The vfork of a thread that exits at once makes that event.
+		const thread = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD
+		p.Syscall(unix.SYS_CLONE, thread|unix.CLONE_VFORK|unix.CLONE_UNTRACED, 0)
+		p.ExitIfChild()
+	}
 	p.Epilogue(t.Regs, t.Mask)
 	_, written := t.Process.WriteAt(p.Text, int64(word))
 	_, err = child.Call(unix.SYS_SET_TID_ADDRESS, word)

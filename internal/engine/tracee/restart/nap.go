@@ -24,10 +24,19 @@ type Nap struct {
 	Switches  int           // The thread's voluntary context switches then.
 	call      uint32        // The call that restart_syscall was continuing, if it was in that.
 	Remainder Remainder
+	lasted    bool // It is known to have lasted until the stop, whatever the switches since.
 }
 
 // Lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
-func (n Nap) Lasted(switches int) bool { return switches == n.Switches+1 }
+func (n Nap) Lasted(switches int) bool { return n.lasted || switches == n.Switches+1 }
+
+// EndedAt returns what holds of the deadline of a thread that has stopped with that count, and is about to be switched further.
+func (n Nap) EndedAt(switches int) Nap {
+	if !n.Lasted(switches) {
+		return Nap{}
+	}
+	return Nap{Began: n.Began, Ends: n.Ends, lasted: true}
+}
 
 // left returns how much of its timeout the now stopped thread has left, or more if that is unknown.
 func (n Nap) left(timeout time.Duration, switches int) time.Duration {
@@ -138,6 +147,29 @@ func (t *Thread) readRestartBlock() uint32 {
 		return unix.SYS_POLL
 	}
 	return 0
+}
+
+// restartLeft returns the time to the deadline that the kernel keeps for the restart of the call nr, if it tells.
+// That deadline is on the host's clocks, and stands while the thread is stopped.
+func (t *Thread) restartLeft(nr uint32) (_ time.Duration, known bool) {
+	if kernel.Load() != nil {
+		return 0, false
+	}
+	var r kernel.Reader
+	task, clock := r.Task(t.Tid, 0), int32(unix.CLOCK_MONOTONIC)
+	var ends uint64
+	switch nr {
+	case unix.SYS_FUTEX:
+		ends = task.Number("restart_block.futex.time")
+	case unix.SYS_POLL:
+		ends = task.Number("restart_block.poll.tv_sec|restart_block.poll.end_time.tv_sec")*uint64(time.Second) +
+			task.Number("restart_block.poll.tv_nsec|restart_block.poll.end_time.tv_nsec")
+	default:
+		ends, clock = task.Number("restart_block.nanosleep.expires"), int32(task.Number("restart_block.nanosleep.clockid"))
+	}
+	var now unix.Timespec
+	err := unix.ClockGettime(clock, &now)
+	return max(time.Duration(ends)-time.Duration(now.Nano()), 0), err == nil && r.Err == nil
 }
 
 // mayHaveTimeout reports whether a call's timeout could have been running for a while,

@@ -177,7 +177,7 @@ func (t *Thread) KeepDeadline(n Nap) {
 			original = n.call
 		}
 		seen := t.JobStopped || n.Lasted(t.Switches)
-		if original == 0 && (seen || t.Debugged) { // No nap lasts through a loan.
+		if original == 0 && (seen || t.Debugged) { // A loan keeps only a nap's times.
 			original = t.readRestartBlock()
 		}
 		if original == 0 {
@@ -204,7 +204,13 @@ func (t *Thread) KeepDeadline(n Nap) {
 	now := t.Process.Now()
 	if mark == 0 {
 		if timeout, ok := w.timeout(t); ok {
-			mark = timedTag(now, n.left(timeout, t.Switches))
+			left := n.left(timeout, t.Switches)
+			if throughBlock && !n.Lasted(t.Switches) { // It may have been stopped long ago.
+				if exact, known := t.restartLeft(original); known {
+					left = exact
+				}
+			}
+			mark = timedTag(now, left)
 		}
 	}
 	if mark&tagTimed != 0 && w.failsOnStop {
