@@ -40,7 +40,7 @@ type capture struct {
 // capture reads the stopped tree, every kind of state at once.
 func (c *cutter) capture(p *pause, k *capture) error {
 	defer c.config.Stage.Hurry()()
-	if err := cmp.Or(c.checkDebugged(p), c.surveyNested(p, k)); err != nil {
+	if err := c.surveyNested(p, k); err != nil {
 		return cmp.Or(p.Check(), err)
 	}
 	var beside, parts errgroup.Group
@@ -85,7 +85,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
 		k.Descriptors.NameWatches(k.table)
-		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.captureNested(), k.objects.Capture(writes))
+		err = errors.Join(c.checkVersion(p, k), k.Descriptors.TieMappings(k.pages.MappedFiles()), k.captureNested(), k.objects.Capture(writes))
 		k.splits.note("shared")
 	}
 	err = errors.Join(err, beside.Wait())
@@ -119,15 +119,21 @@ func (t *Tree) clusterVersion() version.Version {
 	return t.config.Version.Load()
 }
 
-// checkDebugged waits out the traced threads that some worker of the cluster could not give back to their debuggers.
-func (c *cutter) checkDebugged(p *pause) error {
-	if c.clusterVersion() >= version.DebuggedEvents {
+// checkVersion refuses what some worker of the cluster could not restore.
+func (c *cutter) checkVersion(p *pause, k *capture) error {
+	const until = " until the cluster has been upgraded"
+	switch {
+	case c.clusterVersion() >= version.RareStates:
 		return nil
+	case k.table.HasLongPaths():
+		return tracee.Unsupported("a file whose path is longer than 4095 bytes" + until)
+	case k.Descriptors.Sockets.HasSelfConnected():
+		return tracee.Unsupported("a TCP socket that is connected to itself" + until)
 	}
 	for _, process := range p.Procs {
 		for _, t := range process.Threads {
 			if d := t.Debug; d != nil && (d.MidCall() || d.Stop == tracee.AtJobStop || t.Vforked != nil) {
-				return fmt.Errorf("a debugger holds pid %d at a stop that is saved only after the cluster's upgrade: %w", t.NSTid, obstacle.Busy)
+				return fmt.Errorf("pid %d is not saved where its debugger holds it%s: %w", t.NSTid, until, obstacle.Busy)
 			}
 		}
 	}

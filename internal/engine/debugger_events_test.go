@@ -26,7 +26,7 @@ func TestNoEventIsSavedWhileANodeCouldNotRestoreIt(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
 	a := enginetest.New(t)
-	a.Version = version.DebuggedEvents - 1
+	a.Version = version.RareStates - 1
 	a.Move()
 	a.StartC("testdata/events.c", "fork", "attach").Expect("<<checkpoint>>")
 	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !obstacle.In(err) {

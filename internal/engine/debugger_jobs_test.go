@@ -210,3 +210,8 @@ exec gdb -q -nx -p $! -ex 'handle SIGSTOP nostop noprint nopass' -ex continue`)
 	a.Run("touch", "go")
 	out.Expect("exited with code 07")
 }
+
+func TestATracedOrStoppedWaitKeepsItsDeadlineThroughAMove(t *testing.T) {
+	needKernel(t)
+	runStories(t, "testdata/deadlines.c", "traced", "stopped")
+}

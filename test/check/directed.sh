@@ -85,13 +85,12 @@ a_removal_frees_the_store() {
   [[ $(keys) == *'<Key>'* ]] && quiet rm brief && [[ $(keys) == *'<KeyCount>0<'* ]]
 }
 
-# A TCP socket that is connected to itself cannot be saved. This one stops the cluster.
+# An O_PATH descriptor of an eventfd cannot be saved. This one stops the cluster.
 down_names_what_it_cannot_save() {
   quiet run --name odd -- python3 -c '
-import socket, time
-s = socket.socket()
-s.bind(("127.0.0.1", 9000)), s.connect(("127.0.0.1", 9000)), open("done", "w"), time.sleep(9999)' && await odd 'done' || return
-  ! quiet checkpoint odd 2>"$work/said" && grep -qi socket "$work/said" && [[ $(field odd state) == running ]] || return
+import os, time
+os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH), open("done", "w"), time.sleep(9999)' && await odd 'done' || return
+  ! quiet checkpoint odd 2>"$work/said" && grep -q "without a path" "$work/said" && [[ $(field odd state) == running ]] || return
   ! quiet down 2>"$work/said" && grep -q odd "$work/said"
 }
 

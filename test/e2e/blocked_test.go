@@ -25,19 +25,17 @@ func metric(t *testing.T, c *localtest.Cluster, node, prefix string) float64 {
 	return value
 }
 
-// The program has a TCP socket that is connected to itself, which cannot be saved, for as long as the file
+// The program has an O_PATH descriptor of an eventfd, which cannot be saved, for as long as the file
 // called block exists. It counts in memory, and tells the count and its state in a file.
 const blocker = `
-import os, socket, time
-held, count = None, 0
+import os, time
+event, held, count = os.eventfd(0), None, 0
 while True:
     blocked = os.path.exists("block")
     if blocked and not held:
-        held = socket.socket()
-        held.bind(("127.0.0.1", 0))
-        held.connect(held.getsockname())
+        held = os.open(f"/proc/self/fd/{event}", os.O_PATH)
     elif held and not blocked:
-        held = held.close()
+        held = os.close(held)
     count += 1
     print(count)
     with open("new", "w") as f:
@@ -56,7 +54,7 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 	of := func(name string) float64 { return metric(t, c, "worker-1", "stet_actor_"+name+`{actor="a"`) }
 	shows := func(want bool, args ...string) {
 		t.Helper()
-		if out := c.Run(args...); strings.Contains(out, "connected to itself") != want {
+		if out := c.Run(args...); strings.Contains(out, "without a path") != want {
 			t.Errorf("%v says:\n%s", args, out)
 		}
 	}
@@ -73,8 +71,8 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 		t.Errorf("the metrics hide it:\n%s", c.Run("node", "metrics", "worker-1"))
 	}
 	for _, verb := range []string{"checkpoint", "move", "suspend"} {
-		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "connected to itself") {
-			t.Errorf("%s: got %v, want a refusal that names the socket", verb, err)
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "without a path") {
+			t.Errorf("%s: got %v, want a refusal that names the descriptor", verb, err)
 		}
 	}
 	if now := c.Inspect("a"); now.State != "running" || now.Epoch != before.Epoch || now.Generation != before.Generation || of("checkpoint_age_seconds") <= age {
@@ -158,16 +156,15 @@ func TestFilesCanBeReadAlthoughTheirWorkerLosesTheStoreAsTheyLoad(t *testing.T) 
 func TestAnActorThatCannotBeSavedLeavesTheBufferToItsNeighbours(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
-	c.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-uc", `import os, socket, time, zlib
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-uc", `import os, time, zlib
 def wait_for(name):
     while not os.path.exists(name): time.sleep(0.05)
-with socket.socket() as s:
-    s.bind(("127.0.0.1", 0))
-    s.connect(s.getsockname())
-    heap = os.urandom(64 << 20)
-    before = zlib.crc32(heap)
-    print("filled")
-    wait_for("close")
+unsavable = os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
+heap = os.urandom(64 << 20)
+before = zlib.crc32(heap)
+print("filled")
+wait_for("close")
+os.close(unsavable)
 print("closed")
 wait_for("check")
 print("whole" if zlib.crc32(heap) == before else "damaged")

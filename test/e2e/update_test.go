@@ -67,10 +67,10 @@ func TestARestartKeepsTheFilesOfAnActorThatCannotBeSaved(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	c.Run("run", "--name", "a", "--", "python3", "-c", `import os, signal
-for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
+os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
 open("/app/note", "w").write("kept"); signal.pause()`)
 	awaitScript(c, "a", "cat note", "kept")
-	expectRefusal(t, c, "longer than", "checkpoint", "a")
+	expectRefusal(t, c, "without a path", "checkpoint", "a")
 	expectRefusal(t, c, `cannot run "missing"`, "restart", "a", "--", "missing")
 	awaitScript(c, "a", "cat /run/stet/epoch; pgrep -c python3", "1 1")
 	c.Run("restart", "a", "--", "sleep", "infinity")
@@ -86,10 +86,10 @@ func TestARollbackKeepsTheFilesOfAnActorThatCannotBeSaved(t *testing.T) {
 	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
 	first := c.Checkpoint("a")
 	c.Run("exec", "a", "--", "python3", "-c", `import os, signal
-for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
+os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
 open("/app/note", "w").write("work")
 if not os.fork(): os.closerange(0, 3); signal.pause()`)
-	expectRefusal(t, c, "longer than", "checkpoint", "a")
+	expectRefusal(t, c, "without a path", "checkpoint", "a")
 	expectRefusal(t, c, "forced", "rollback", "a", fmt.Sprint(first))
 	c.Run("exec", "a", "--", "pgrep", "python3")
 	c.Run("rollback", "--force", "a", fmt.Sprint(first))
@@ -131,13 +131,13 @@ func TestARestartKeepsWhatIsWrittenDuringIt(t *testing.T) {
 	c.Run("exec", "a", "--", "sh", "-c", "head -c 2m /dev/urandom >first")
 	var restart sync.WaitGroup
 	restart.Go(func() {
-		if _, err := c.Try("restart", "a"); err != nil && !strings.Contains(err.Error(), "longer than") {
+		if _, err := c.Try("restart", "a"); err != nil && !strings.Contains(err.Error(), "without a path") {
 			t.Error(err)
 		}
 	})
 	time.Sleep(time.Second) // The file must be kept whenever it is written.
 	_, cutShort := c.Try("exec", "a", "--", "python3", "-c", `import os, signal
-for _ in range(20): os.mkdir("d" * 250); os.chdir("d" * 250)
+os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
 open("/app/second", "w").write("kept")
 if not os.fork(): os.closerange(0, 3); signal.pause()`)
 	stores("heal")

@@ -83,8 +83,9 @@ const StoredHolds Version = 6
 // SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
 const SealedIndex Version = 6
 
-// DebuggedEvents is the first version whose cuts may hold a traced thread in the middle of a fork or an exec, or at its job's stop.
-const DebuggedEvents Version = 7
+// RareStates is the first version whose cuts may hold a traced thread in the middle of a fork or an exec or at its job's stop,
+// a TCP socket that is connected to itself, or a path of over 4,095 bytes.
+const RareStates Version = 7
 
 // UnsentExits is the first version whose controllers keep and show that an exited actor has left bytes unsent.
 const UnsentExits Version = 7

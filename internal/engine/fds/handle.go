@@ -25,11 +25,11 @@ const handlesSince version.Version = 5
 
 // describePath describes a descriptor that was opened with O_PATH.
 func (c *capture) describePath(d *description, fd int, st *unix.Stat_t) error {
-	link, err := fileref.Readlink(fd)
+	link, err := c.files.Readlink(fd)
 	if err != nil {
 		return err
 	}
-	if (strings.HasPrefix(link, "pipe:") || strings.HasPrefix(link, "socket:")) && c.version != nil && c.version.Load() >= handlesSince {
+	if (strings.HasPrefix(link.Text, "pipe:") || strings.HasPrefix(link.Text, "socket:")) && c.version != nil && c.version.Load() >= handlesSince {
 		d.Kind, d.Node = KindHandle, timesOf(st)
 		d.Handle = &Handle{Mode: st.Mode, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}
 		return nil

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -53,7 +55,7 @@ func (t *Table) sourceOf(fd int, dev uint64) Path {
 	var r kernel.Reader
 	node := r.Container("ovl_inode", "vfs_inode", r.Field("file", r.File(fd), "f_inode"))
 	lower := r.Field("ovl_path", r.Struct("ovl_entry", r.Field("ovl_inode", node, "oe")).At("__lowerstack"), "dentry")
-	path := pathBelow(&r, r.Field("super_block", r.Field("dentry", lower, "d_sb"), "s_root"), lower)
+	path := pathBelow(&r, r.Field("super_block", r.Field("dentry", lower, "d_sb"), "s_root"), lower, unix.PathMax)
 	if r.Err != nil {
 		return ""
 	}
@@ -131,7 +133,7 @@ func openOriginal(top string, openFile uint64) (handle int, ok bool) {
 		return false
 	}
 	root := r.Field("vfsmount", r.Field("file", openFile, "f_path.mnt"), "mnt_root")
-	if isIt(unix.Open(top+pathBelow(&r, root, r.Field("file", openFile, "f_path.dentry")), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)) {
+	if isIt(unix.Open(top+pathBelow(&r, root, r.Field("file", openFile, "f_path.dentry"), unix.PathMax), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)) {
 		return handle, true
 	}
 	// The host has replaced it too. These are the forms of ext4's handles and of XFS's.
@@ -152,12 +154,14 @@ func openOriginal(top string, openFile uint64) (handle int, ok bool) {
 	return -1, false
 }
 
-// pathBelow returns the path from one of the kernel's directory entries to another.
-func pathBelow(r *kernel.Reader, root, dentry uint64) (path string) {
-	for dentry != root && r.Err == nil && len(path) < unix.PathMax {
-		length := min(r.Field("dentry", dentry, "d_name.len"), unix.NAME_MAX)
-		path = "/" + string(r.Bytes(r.Field("dentry", dentry, "d_name.name"), int(length))) + path
+// pathBelow returns the path from one of the kernel's directory entries to another. It gives up once that has limit bytes.
+func pathBelow(r *kernel.Reader, root, dentry uint64, limit int) string {
+	var names []string
+	for dentry != root && r.Err == nil && limit > 0 {
+		length := int(min(r.Field("dentry", dentry, "d_name.len"), unix.NAME_MAX))
+		names, limit = append(names, "/"+string(r.Bytes(r.Field("dentry", dentry, "d_name.name"), length))), limit-length-1
 		dentry = r.Field("dentry", dentry, "d_parent")
 	}
-	return path
+	slices.Reverse(names)
+	return strings.Join(names, "")
 }

@@ -33,7 +33,9 @@ func (t *Table) Readlink(fd int) (l Link, err error) {
 	if l.At, err = t.Mounts.Locate(fd); err != nil {
 		return l, err
 	} else if l.At.Mount == 0 {
-		l.Text, err = Readlink(fd)
+		if l.Text, err = Readlink(fd); errors.Is(err, errLongPath) {
+			l.Text, err = t.longLink(fd)
+		}
 	} else if l.Text = cmp.Or(l.At.Path, "/"); l.At.Deleted && !mounts.Private(l.Text) {
 		l.Text += deletedSuffix
 	}
@@ -62,10 +64,12 @@ func (e *entry) classifyNested(st *unix.Stat_t, link Link) (done bool, _ error) 
 // InSandbox reports whether id names a file in a file system that a program has made.
 func (o *Opener) InSandbox(id ID) bool { return id != 0 && mounts.Private(string(o.File(id).Path)) }
 
-// mountedHandle returns a handle, which the caller closes, on a file that must be opened through a mount. Otherwise it returns -1.
+// mountedHandle returns a handle, which the caller closes, on a file that must be opened through a mount, or whose path no call takes. Otherwise it returns -1.
 func (o *Opener) mountedHandle(id ID) (int, error) {
 	f, deleted := o.File(id), o.handles[id-1]
-	if f.Mount == 0 || f.Dead || deleted >= 0 && f.Ghost == 0 { // The last is another host's, or stands in for one.
+	if f.Mount == 0 && deleted < 0 && len(f.Path) >= unix.PathMax {
+		return o.Handle(id)
+	} else if f.Mount == 0 || f.Dead || deleted >= 0 && f.Ghost == 0 { // The last is another host's, or stands in for one.
 		return -1, nil
 	}
 	handle, err := o.Mounts.Open(f.Mount, string(f.Path), deleted)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -19,7 +20,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -46,6 +46,8 @@ type Table struct {
 	finder *Finder
 	namer  func() mounts.Namer // It is used under mu.
 	shared *shmem.Set
+
+	longPaths atomic.Int64 // Their bytes so far.
 
 	mu      sync.Mutex
 	entries []*entry
@@ -232,7 +234,7 @@ func Readlink(fd int) (string, error) {
 	var buf [unix.PathMax]byte
 	n, err := unix.Readlinkat(ownDescriptors(), strconv.Itoa(fd), buf[:])
 	if errors.Is(err, unix.ENAMETOOLONG) {
-		return "", tracee.Unsupported("a file whose path is longer than 4095 bytes")
+		return "", errLongPath
 	} else if err != nil {
 		return "", fmt.Errorf("readlink: %w", err)
 	}

@@ -80,7 +80,7 @@ func (c *capture) savePair(a, b *tcpSocket) error {
 			return err
 		}
 	}
-	a.Client, b.Client = client == 1, client == 0
+	b.Client, a.Client = client == 0, client == 1 // One that is connected to itself is a client.
 	if there.undelivered()+back.undelivered() == 0 {
 		return cmp.Or(c.saveInbound(a, back.r.in, nil), c.saveInbound(b, there.r.in, nil))
 	}

@@ -146,7 +146,7 @@ func (c *capture) linkTCP() error {
 	return c.saveAcceptQueues()
 }
 
-// planTCP returns the function that saves t and its peer, which may be nil.
+// planTCP returns the function that saves t and its peer, which may be nil or t itself.
 // That touches no other socket, and need not run in the actor's namespace.
 func (c *capture) planTCP(t, peer *tcpSocket) func() error {
 	t.Client = c.listenerFor(t.Local) == nil // a guess, unless a pair's counters tell
@@ -156,8 +156,6 @@ func (c *capture) planTCP(t, peer *tcpSocket) func() error {
 		return func() error { return c.saveOptions(t.fd, &t.Common) }
 	case t.info.State == closed:
 		return func() error { return c.saveUnconnected(t) }
-	case peer == t:
-		return func() error { return tracee.Unsupported("TCP socket connected to itself") }
 	case peer != nil && t.info.State != synSent && peer.info.State != synSent:
 		t.Phase, t.Peer, peer.Phase, peer.Peer = Paired, peer.ID, Paired, t.ID
 		return func() error { return c.savePair(t, peer) }

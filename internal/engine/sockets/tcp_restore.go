@@ -186,10 +186,24 @@ func (r *Restored) refillTCP(t *TCP, peer int) error {
 	})
 }
 
+// selfConnected reports whether t is its own peer, as a client becomes that is given the very port at which it keeps knocking.
+func (t *TCP) selfConnected() bool { return t.Phase == Paired && t.Peer == t.ID }
+
+// HasSelfConnected reports whether a TCP socket is connected to itself. s may be nil.
+func (s *State) HasSelfConnected() bool {
+	return s != nil && slices.ContainsFunc(s.TCP, (*TCP).selfConnected)
+}
+
 func (r *Restored) pair(all []*TCP, byID map[uint64]*TCP) error {
 	var links []link
 	for _, t := range all {
-		if t.Client {
+		if t.selfConnected() {
+			if err := r.connectAgain(t); err != nil {
+				return err
+			} else if err := await(r.fds[t.ID], unix.POLLOUT); err != nil {
+				return err
+			}
+		} else if t.Client {
 			links = append(links, link{t, byID[t.Peer]})
 		}
 	}

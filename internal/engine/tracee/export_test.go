@@ -33,6 +33,13 @@ func SetServerPatience(d time.Duration) (undo func()) {
 	return func() { ptrace.ServerPatience = old }
 }
 
+// Indebt makes the group count as one with loans, whose calls get only the usual patience, until undo.
+func (g *Group) Indebt() (undo func()) {
+	g.indebted.Store(true)
+	indebtedPatience = callPatience
+	return func() { indebtedPatience = callLimit }
+}
+
 // HideMarks makes the kernel seem not to show which threads it has woken for a signal, until undo.
 func HideMarks() (undo func()) {
 	old := flagsField

@@ -296,10 +296,12 @@ func (t *Thread) follow(request int, wanted func(ptrace.Event) bool) (ptrace.Eve
 	}
 }
 
+var indebtedPatience = callLimit
+
 // patience returns how long a call may take after the group's context has ended. To give one up can cost a tree with loans its life.
 func (g *Group) patience() time.Duration {
 	if g.indebted.Load() {
-		return callLimit
+		return indebtedPatience
 	}
 	return callPatience
 }
@@ -312,7 +314,7 @@ func (t *Thread) await() (ptrace.Event, error) {
 	var starvedFor time.Duration // No limit counts that time in a tree with loans.
 	for b := ptrace.NewBackoff(); ; b.Wait() {
 		e, err := t.poll()
-		if b.Elapsed()-starvedFor > callPatience && g.indebted.Load() && g.starved(t) {
+		if b.Elapsed()-starvedFor > callPatience/2 && g.indebted.Load() && g.starved(t) {
 			starvedFor = b.Elapsed()
 		}
 		waited := b.Elapsed() - starvedFor

@@ -1,8 +1,10 @@
 package tracee_test
 
 import (
+	"context"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
 // Its death would end a program that has a filter of its own. Not parallel: other groups have the same ptrace server.
@@ -58,4 +61,20 @@ func init() {
 	if os.Getenv("IMPATIENT") != "" {
 		tracee.ErrandPatience = time.Second
 	}
+}
+
+// Calls that keep the thread runnable stand in for a wait for a processor.
+func TestNoLimitCountsTheTimeForWhichADebuggerIsRunnable(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	ctx, cancel := context.WithCancel(t.Context())
+	g, err := tracee.Stop(ctx, v.pid, patient)
+	cancel()
+	must(t, err)
+	defer g.Indebt()()
+	const size = 1 << 20
+	buffer, err := g.Procs[0].Call(unix.SYS_MMAP, 0, size, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, -1, 0)
+	must(t, err)
+	must(t, g.Procs[0].Run(slices.Repeat([]inject.Call{inject.NewCall(unix.SYS_GETRANDOM, buffer, size, 0)}, 600)...))
+	_, err = g.Release()
+	must(t, err)
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -232,6 +233,14 @@ func (s *Sandbox) open(path string, flags int, resolve uint64) (*os.File, error)
 }
 
 func openAt(dir *os.File, path string, flags int, resolve uint64) (*os.File, error) {
+	if split := strings.LastIndexByte(path[:min(len(path), unix.PathMax)], '/'); len(path) >= unix.PathMax && split > 0 { // No call takes it whole.
+		nearer, err := openAt(dir, path[:split], unix.O_PATH|unix.O_DIRECTORY, resolve)
+		if err != nil {
+			return nil, err
+		}
+		defer nearer.Close()
+		return openAt(nearer, path[split+1:], flags, resolve)
+	}
 	how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: resolve | unix.RESOLVE_NO_MAGICLINKS}
 	for tries := 0; ; tries++ {
 		fd, err := unix.Openat2(int(dir.Fd()), path, &how)
