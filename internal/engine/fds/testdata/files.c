@@ -442,7 +442,7 @@ static void refusals(void) {
 	memset(name, 'd', sizeof name - 1);
 	for (int i = 0; i < 25; i++) CHECK(!mkdir(name, 0755) && !chdir(name));
 	int deep = create("f", "");
-	OK(chdir("/"));
+	CHECK(!unlink("f") && !chdir("/"));
 	refused("descriptor 3 of pid");
 	close(deep);
 	checkpoint();
