@@ -28,6 +28,7 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -336,7 +337,7 @@ func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupp
 
 func (in *fakeInstance) Rehearsal() bool { return false }
 
-func (in *fakeInstance) Round(ctx context.Context, _ bool, _ actor.Beside) error {
+func (in *fakeInstance) Round(ctx context.Context, _ bool, _ ship.Beside) error {
 	in.departing.Store(true)
 	for in.host.stalledRounds.Load() {
 		if err := timers.Sleep(ctx, 10*time.Millisecond); err != nil {
@@ -358,7 +359,7 @@ func (in *fakeInstance) Fence(context.Context) error {
 	return nil
 }
 
-func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept heads.Kept, err error) {
+func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ ship.Beside) (kept heads.Kept, err error) {
 	quiet()
 	if in.last, err = in.cut(ctx, true); err != nil {
 		return kept, err

@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -104,7 +105,7 @@ func (in *hollow) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported 
 
 func (in *hollow) Rehearsal() bool { return false }
 
-func (in *hollow) Round(context.Context, bool, actor.Beside) error { return nil }
+func (in *hollow) Round(context.Context, bool, ship.Beside) error { return nil }
 
 func (in *hollow) Fence(context.Context) error { return nil }
 
@@ -243,7 +244,7 @@ func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	return in.Status().Generation, err
 }
 
-func (in *hollow) Cut(ctx context.Context, _ func(), _ actor.Beside) (kept heads.Kept, err error) {
+func (in *hollow) Cut(ctx context.Context, _ func(), _ ship.Beside) (kept heads.Kept, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.held = true

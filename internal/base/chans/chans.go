@@ -30,3 +30,11 @@ func Signal(c chan<- struct{}) {
 	default:
 	}
 }
+
+// Clear takes the signal that c holds, if any. It never blocks.
+func Clear(c <-chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}

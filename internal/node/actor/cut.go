@@ -30,18 +30,16 @@ type cut struct {
 	moment       Moment
 	// longFlush says that its flush took over [policy.LongFlush].
 	longFlush bool
-	// untried says that its trial restore could not be made. It may go to the follower, but is not promoted.
-	untried bool
+	// began is when its checkpoint set out to take it, and taken when that had.
+	began, taken time.Time
+	changes      []page.Change
 }
 
 // A checkpoint is the instance's part in one call of [engine.Tree.Cut], which runs its methods as the policy plans.
 type checkpoint struct {
-	saver   *saver
-	request request
-	result  saved // Of the last cut that it has tried to save.
-
-	began time.Time // When it set out to take the current cut.
-	taken func()    // Withdraws the note that this takes long.
+	saver *saver
+	// last is nil unless the actor is to stay stopped.
+	last *lastCut
 
 	// The rest belongs to one burst of attempts.
 	cut     *cut
@@ -50,31 +48,31 @@ type checkpoint struct {
 	unslow  func() error // Ends that.
 }
 
-// cutAndCommit captures the actor and saves the cut. For a handover, the actor stays stopped once it is captured.
-func (in *saver) cutAndCommit(ctx context.Context, req request) saved {
-	k := &checkpoint{saver: in, request: req}
-	k.beginCut()
+// takeCut captures the actor. For a handover, the actor then stays stopped. routine says that nobody waits.
+func (in *saver) takeCut(from caller, routine bool) (*cut, error) {
+	ctx, began := from.ctx, time.Now()
+	in.committedCut.Store(0)
+	defer in.showIfLong(began)()
+	k := &checkpoint{saver: in, last: from.last}
 	k.beginBurst()
-	_, err := in.tree.Cut(ctx, engine.CutOptions{
-		Hold: req.handover != nil, Moves: req.beside != nil, Routine: req.routine, MayBeLong: !req.routine,
+	captured, err := in.tree.Cut(ctx, engine.CutOptions{
+		Hold: from.last != nil, Moves: from.target != nil, Routine: routine, MayBeLong: !routine,
 		Before:  k.prepare,
 		Stopped: func(limit time.Duration) error { return k.mark(ctx, limit) },
 		After:   k.endBurst,
-		Save:    func(c *engine.Cut) error { return k.save(ctx, c) },
 	})
-	if k.taken(); err != nil && !errors.Is(err, obstacle.Lost) {
-		if k.result.err == nil && ctx.Err() == nil && !errors.Is(err, engine.ErrFrozen) {
+	if err != nil {
+		if ctx.Err() == nil && !errors.Is(err, engine.ErrFrozen) {
 			err = &life.CaptureError{Err: err}
 		}
-		return saved{err: err}
+		return nil, err
 	}
-	return k.result
-}
-
-func (k *checkpoint) beginCut() {
-	k.saver.committedCut.Store(0)
-	k.began = time.Now()
-	k.taken = sync.OnceFunc(k.saver.showIfLong(k.began))
+	c := k.cut
+	c.Cut, c.began, c.taken = captured, began, time.Now()
+	if c.Memory.Long || c.longFlush {
+		in.event("pause", "paused for %v, because no shorter pause could save it", round(c.Pause))
+	}
+	return c, nil
 }
 
 func (k *checkpoint) beginBurst() {
@@ -89,8 +87,9 @@ func (k *checkpoint) prepare(ctx context.Context) error {
 	if k.release = func() {}; err != nil {
 		return err
 	}
-	if k.release = lift; k.request.handover != nil {
-		k.request.handover.quiet()
+	k.release = lift
+	if k.last != nil {
+		k.last.quiet()
 	}
 	return nil
 }
@@ -99,7 +98,7 @@ func (k *checkpoint) prepare(ctx context.Context) error {
 func (k *checkpoint) mark(ctx context.Context, limit time.Duration) (err error) {
 	in, c := k.saver, k.cut
 	c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
-	c.commands.Mark(k.request.handover != nil)
+	c.commands.Mark(k.last != nil)
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -122,21 +121,6 @@ func (k *checkpoint) endBurst(err error) error {
 	}
 	k.beginBurst()
 	return err
-}
-
-// save uploads and commits the burst's cut.
-func (k *checkpoint) save(ctx context.Context, captured *engine.Cut) error {
-	in, c := k.saver, k.cut
-	k.taken()
-	if c.Cut = captured; c.Memory.Long || c.longFlush {
-		in.event("pause", "paused for %v, because no shorter pause could save it", round(c.Pause))
-	}
-	if k.result = in.commitCut(ctx, c, k.request, k.began); !isLost(k.result.err) {
-		return k.result.err
-	}
-	k.beginCut()
-	k.beginBurst()
-	return obstacle.Lost
 }
 
 // showIfLong has the status tell of a cut that is not over after longCut.

@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/save"
 )
 
 // A Moment is a point in an instance's life, as fine as its cuts can tell.
-type Moment uint64
+type Moment = save.Moment
 
-// last is saved by a commit after which the instance never runs again.
-const last Moment = math.MaxUint64
+// lastMoment is saved by a commit after which the instance never runs again.
+const lastMoment Moment = math.MaxUint64
 
 // A watermark separates the moments that are saved from those that a failover would undo.
 // It counts cuts and reads no clock. The zero value is ready.
@@ -83,12 +84,12 @@ func (in *saver) Save(ctx context.Context, m Moment) error {
 		if advanced == nil {
 			return nil
 		}
-		w := in.ask("")
+		reply, withdraw := in.ask("")
 		var err error
 		select {
 		case <-advanced:
-		case result := <-w.reply:
-			if result.err != nil {
+		case outcome := <-reply:
+			if outcome.Err != nil {
 				_ = timers.Sleep(ctx, retryAfter)
 			}
 		case <-ctx.Done():
@@ -96,7 +97,7 @@ func (in *saver) Save(ctx context.Context, m Moment) error {
 		case <-in.ctx.Done():
 			err = context.Cause(in.ctx)
 		}
-		in.requests.withdraw(w)
+		withdraw()
 		if err != nil && in.watermark.pending(m) != nil {
 			return err
 		}

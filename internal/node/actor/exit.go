@@ -10,7 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine/policy"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -38,11 +38,11 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 		reason += "; " + describeStranded(remotes)
 	}
 	in.event("exit", "exited with code %d%s", code, reason)
-	if err := errors.Join(in.awaitFrozen(ctx), in.finishPromotion(ctx)); err != nil {
+	if err := errors.Join(in.awaitFrozen(ctx), in.flush(ctx)); err != nil {
 		return err
 	}
 	_, err := in.commitExit(ctx, code, in.uploadPatiently)
-	for cuts := 1; cuts < policy.MostSaves && isLost(err); cuts++ {
+	for cuts := 1; cuts < save.MostCuts && save.IsLost(err); cuts++ {
 		_, err = in.commitExit(ctx, code, in.uploadPatiently)
 	}
 	return err
@@ -53,7 +53,7 @@ func (in *Instance) uploadPatiently(ctx context.Context, cut snapshot.Cut) (*sna
 	writer := in.writer.Load()
 	return backoff.Retry(ctx, func() (*snapshot.Upload, error) {
 		upload, err := writer.Upload(ctx, cut)
-		if isLost(err) || errors.Is(err, heads.ErrFenced) {
+		if save.IsLost(err) || errors.Is(err, heads.ErrFenced) {
 			err = backoff.Permanent(err)
 		}
 		return upload, err
@@ -86,7 +86,7 @@ func (in *Instance) commitExit(ctx context.Context, code int, store func(context
 		return false, err
 	}
 	if _, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code, Unsent: len(in.tree.Stranded()) > 0}); err == nil {
-		in.watermark.commit(last)
+		in.watermark.commit(lastMoment)
 	}
 	return true, err
 }

@@ -3,10 +3,11 @@ package actor
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -14,61 +15,70 @@ import (
 // heldUpload bounds how long an actor stays stopped for a last cut of which the store takes nothing.
 const heldUpload = time.Minute
 
-var errCalledOff = errors.New("the handover was called off")
-
 // ErrCommitted, as the cause of its context's end, tells [Instance.Commit] that another has made its swap.
 var ErrCommitted = errors.New("another has committed the last cut")
 
-// A Beside sends a pack straight to the target of a move. The store has it too, so it may fail in silence.
-type Beside = func(ctx context.Context, key string, pack []byte)
-
-// A departure is a handover or an exit under way. It has the instance's goroutine to itself, so no other cut is taken.
+// A departure is a handover or an exit under way. It has the instance's machine to itself, so no other cut is taken.
 type departure struct {
-	over chan struct{}
 	// unslow is set once the actor has been slowed, and last once it has been stopped.
 	unslow func() error
 	last   *lastCut
-	// rounds counts those whose commit is under way, which may outlast their call.
-	rounds sync.WaitGroup
 }
 
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
 type lastCut struct {
 	// quiet is called just before the actor stops.
-	quiet    func()
-	uploaded chan heads.Kept
-	// next takes the next owner, and is closed if there is none. Accepts is set before that.
-	next    chan heads.Owner
-	accepts bool
+	quiet func()
 	// committing bounds the commit, until endCommit says that another has made it.
 	committing context.Context
 	endCommit  context.CancelCauseFunc
-	// result is set once done is closed.
-	result saved
-	done   chan struct{}
+	*submission
 }
 
-// await offers the upload, and returns whom its commit is to name.
-func (c *lastCut) await(upload *snapshot.Upload) (*heads.Owner, error) {
-	c.uploaded <- upload.Kept()
-	to, ok := <-c.next
-	if !ok {
-		return nil, errCalledOff
-	}
-	return &to, nil
+// A submission is a job that the machine has been given.
+type submission struct {
+	// outcome is set once done is closed.
+	outcome save.Outcome
+	done    chan struct{}
 }
 
-// commit commits an upload, unless it is a last cut that another commits first. C may be nil.
-func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *snapshot.Upload, opts snapshot.CommitOptions) (heads.Head, error) {
-	if c == nil {
-		return writer.Commit(ctx, upload, opts)
+// submit gives the machine a job through one of its methods. If ctx ends, so does a job that still waits.
+// Waiting for a promotion's upload counts as the progress of ctx, since an upload that stands still ends by itself.
+func (in *saver) submit(ctx context.Context, through func(*save.Machine, *save.Job), job *save.Job) *submission {
+	s, outcome := &submission{done: make(chan struct{})}, make(chan save.Outcome, 1)
+	job.Then = func(o save.Outcome) { outcome <- o }
+	in.tell(func(m *save.Machine) { through(m, job) })
+	go func() {
+		defer close(s.done)
+		for ended := ctx.Done(); ; {
+			select {
+			case s.outcome = <-outcome:
+				return
+			case <-in.stopped:
+				s.outcome.Err = in.Err()
+				if len(outcome) > 0 {
+					s.outcome = <-outcome
+				}
+				return
+			case <-ended:
+				ended = nil
+				in.tell(func(m *save.Machine) { m.Cancel(job, context.Cause(ctx)) })
+			case <-time.After(time.Second):
+				if in.promoting.Load() {
+					blob.Advanced(ctx)
+				}
+			}
+		}
+	}()
+	return s
+}
+
+// await returns at the latest when ctx ends. A commit waits out an outage of the store, and a kill must not.
+func (s *submission) await(ctx context.Context) error {
+	if chans.Await(ctx, s.done) != nil {
+		return context.Cause(ctx)
 	}
-	opts.Accepts = c.accepts
-	head, err := writer.Commit(c.committing, upload, opts)
-	if err != nil && errors.Is(context.Cause(c.committing), ErrCommitted) {
-		return heads.Head{}, nil
-	}
-	return head, err
+	return s.outcome.Err
 }
 
 // depart begins a departure once the checkpoint under way is over, unless one has begun.
@@ -76,14 +86,14 @@ func (in *Instance) depart(ctx context.Context) error {
 	if in.departure != nil {
 		return nil
 	}
-	d := &departure{over: make(chan struct{})}
-	select {
-	case in.tasks <- func() { <-d.over }:
-		in.departure = d
-		return nil
-	case <-ctx.Done():
+	began := make(chan struct{})
+	in.tell(func(m *save.Machine) { m.Depart(func() { close(began) }) })
+	if chans.Await(ctx, began) != nil {
+		in.tell((*save.Machine).Return)
 		return context.Cause(ctx)
 	}
+	in.departure = &departure{}
+	return nil
 }
 
 // endDeparture abandons the last cut unless that was committed, calls then, and lets other cuts begin.
@@ -93,35 +103,39 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 		return nil
 	}
 	if d.last != nil {
-		close(d.last.next)
+		in.tell((*save.Machine).CallOff)
 		<-d.last.done
+		d.last.endCommit(nil)
 	}
 	if d.unslow != nil {
 		err = d.unslow()
 	}
 	err = errors.Join(err, then())
-	go func() {
-		d.rounds.Wait()
-		close(d.over)
-	}()
+	in.tell((*save.Machine).Return)
 	in.departure = nil
 	return err
 }
 
+// flush returns once no cut or promotion is under way. Precondition: a departure has begun.
+func (in *Instance) flush(ctx context.Context) error {
+	return in.submit(ctx, (*save.Machine).Submit, &save.Job{Purpose: save.Flush}).await(ctx)
+}
+
 // Round commits a checkpoint for a handover, outside the byte budget. After the first that is slowed, or finds the store
 // up to date, no other cut is taken until Thaw.
-func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
+func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) error {
 	if err := in.round(ctx, slowed, beside); beside == nil || !errors.Is(err, errNoCopyRoom) {
 		return err
 	}
 	return nil // The last cut then has it all, and the target tries that.
 }
 
-func (in *Instance) round(ctx context.Context, slowed bool, beside Beside) error {
+func (in *Instance) round(ctx context.Context, slowed bool, beside ship.Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if in.departure == nil && !slowed {
-		if done, err := in.streamingRound(ctx, beside); done {
+		job := &save.Job{Purpose: save.Round, Caller: caller{ctx: in.ctx, target: beside}}
+		if err := in.submit(ctx, (*save.Machine).Stream, job).await(ctx); !errors.Is(err, save.ErrNotAhead) {
 			return err
 		}
 	}
@@ -131,20 +145,13 @@ func (in *Instance) round(ctx context.Context, slowed bool, beside Beside) error
 	if d := in.departure; slowed && d.unslow == nil {
 		d.unslow = in.tree.Slow()
 	}
-	result := make(chan error, 1) // A commit waits out an outage of the store, and a kill must not.
-	in.departure.rounds.Go(func() { result <- in.save(ctx, request{beside: beside}).err })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return in.submit(ctx, (*save.Machine).Submit, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
 // make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
 // the outcome, the actor may stay stopped until Thaw.
-func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (heads.Kept, error) {
+func (in *Instance) Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if err := in.depart(ctx); err != nil {
@@ -152,20 +159,17 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (heads
 	}
 	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
-	c := &lastCut{quiet: quiet, uploaded: make(chan heads.Kept), next: make(chan heads.Owner), done: make(chan struct{})}
+	c, held := &lastCut{quiet: quiet}, make(chan heads.Kept, 1)
 	c.committing, c.endCommit = context.WithCancelCause(in.ctx)
-	in.departure.last = c
-	go func() {
-		defer close(c.done)
-		defer c.endCommit(nil)
-		c.result = in.save(ctx, request{handover: c, beside: beside})
-	}()
+	job := &save.Job{Purpose: save.Last, Caller: caller{ctx: ctx, target: beside, last: c}, Held: func(kept heads.Kept) { held <- kept }}
+	c.submission = in.submit(ctx, (*save.Machine).Submit, job)
 	select {
-	case kept := <-c.uploaded:
+	case kept := <-held:
+		in.departure.last = c
 		return kept, nil
 	case <-c.done:
-		in.departure.last = nil
-		return heads.Kept{}, c.result.err
+		c.endCommit(nil)
+		return heads.Kept{}, c.outcome.Err
 	}
 }
 
@@ -187,8 +191,7 @@ func (in *Instance) Fence(ctx context.Context) error {
 // After an error other than [snapshot.ErrVoid] the swap may still land, so the instance must never be thawed. After [ErrCommitted] the head is zero.
 func (in *Instance) Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error) {
 	c := in.departure.last
-	c.accepts = accepts
-	c.next <- to
+	in.tell(func(m *save.Machine) { m.HandOver(to, accepts) })
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -198,5 +201,5 @@ func (in *Instance) Commit(ctx context.Context, to heads.Owner, accepts bool) (h
 		c.endCommit(ErrCommitted)
 		<-c.done
 	}
-	return c.result.head, c.result.err
+	return c.outcome.Head, c.outcome.Err
 }

@@ -34,13 +34,13 @@ func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostF
 	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.OfferedHostFiles {
 		return in.saveHostFiles(ctx, files)
 	}
-	if len(in.unsavedHostFiles(files)) == 0 || in.lead.savingFiles.Swap(true) {
+	if len(in.unsavedHostFiles(files)) == 0 || in.spool.savingFiles.Swap(true) {
 		return nil
 	}
 	brief, done := context.WithTimeout(ctx, storePatience)
 	in.running.Go(func() {
 		defer done()
-		defer in.lead.savingFiles.Store(false)
+		defer in.spool.savingFiles.Store(false)
 		_ = in.saveHostFiles(in.ctx, files) // The next cut tries again, and a promotion reports a failure.
 	})
 	<-brief.Done()

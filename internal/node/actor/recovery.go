@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -77,25 +78,28 @@ func (in *saver) outliveRecoveries() {
 	}
 }
 
-func (in *saver) outliveRecovery() (err error) {
-	writer, whole, audited := in.writer.Load(), false, make(chan struct{})
+// audit is the machine's step of that name.
+func (in *saver) audit() (whole bool, _ error) {
+	writer := in.writer.Load()
+	whole, err := writer.Audit(in.ctx)
+	in.endIfFenced(err)
+	if _, ahead := writer.Backlog(); ahead && !writer.MayRunAhead() { // No cut of its follower's counts before the next commit.
+		in.feed.Void()
+		return false, err
+	}
+	return whole, err
+}
+
+func (in *saver) outliveRecovery() error {
+	audited := make(chan save.Result, 1)
+	in.tell(func(m *save.Machine) { m.Audit(func(r save.Result) { audited <- r }) })
+	var result save.Result
 	select {
-	case in.tasks <- func() {
-		defer close(audited)
-		whole, err = writer.Audit(in.ctx)
-		if _, ahead := writer.Backlog(); ahead && !writer.MayRunAhead() { // No cut of its follower's counts before the next commit.
-			whole = false
-			in.lead.delivery.Load().stop()
-			in.updateStatus(func(s *Status) { s.FollowerAt = time.Time{} })
-		}
-	}:
-		<-audited
+	case result = <-audited:
 	case <-in.ctx.Done():
 		return nil
 	}
-	if errors.Is(err, heads.ErrFenced) {
-		in.cancel(err)
-	}
+	writer, whole, err := in.writer.Load(), result.Whole, result.Err
 	if err == nil && whole && in.host.repo.Heads.InDoubt(in.ctx, writer.Head()) {
 		var report fsck.Report
 		report, err = fsck.New(in.host.repo.Packs, engine.HostFilesOf).Survey(in.ctx, in.ID())
@@ -129,11 +133,6 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 	}
 	in.volume.ResaveUnlinked() // A new worker saves memory and logs in full anyway.
 	return writer, nil
-}
-
-func isLost(err error) bool {
-	_, lost := errors.AsType[*snapshot.LostError](err)
-	return lost
 }
 
 // resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.

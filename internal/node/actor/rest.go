@@ -11,7 +11,10 @@ func (in *saver) Status() Status {
 	if in.ctx.Err() == nil {
 		in.resting()
 	}
-	return in.readStatus()
+	follower := in.feed.Progress() // A commit resets this after the rest, so the two never both lack the newest cut.
+	s := in.readStatus()
+	s.FollowerAt, s.CutHolder, s.FollowerBytes = follower.At, follower.Holder, follower.Bytes
+	return s
 }
 
 // resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.

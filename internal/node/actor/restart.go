@@ -33,7 +33,7 @@ func (in *Instance) Terminate(ctx context.Context) error {
 	defer cancel()
 	in.event("refusal", "its processes cannot be saved, so only its files are")
 	sent := false
-	err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.finishPromotion(ctx))
+	err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.flush(ctx))
 	if err == nil {
 		sent, err = in.commitExit(ctx, life.TerminatedCode, func(ctx context.Context, cut snapshot.Cut) (*snapshot.Upload, error) {
 			ctx, cancel := blob.WhileAdvancing(ctx, heldUpload)

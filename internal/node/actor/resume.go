@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -28,7 +29,7 @@ const resumePatience = 2 * time.Second
 // resumeOnceFollowed is for a recovered instance, whose Open waits for the store.
 func (in *saver) resumeOnceFollowed() {
 	select {
-	case <-in.lead.followed:
+	case <-in.spool.followed:
 		in.resumeAhead(nil)
 	case <-in.ctx.Done():
 	}
@@ -37,7 +38,7 @@ func (in *saver) resumeOnceFollowed() {
 // resumeAhead has a recovered instance saved from where its spool stands, if it can be, and reports whether it is. Head may be nil.
 // Only the first call decides.
 func (in *saver) resumeAhead(head *heads.Head) bool {
-	in.lead.resuming.Do(func() {
+	in.spool.resuming.Do(func() {
 		if in.recalled == 0 {
 			return
 		}
@@ -54,7 +55,7 @@ func (in *saver) resumeAhead(head *heads.Head) bool {
 		for _, hash := range hashes {
 			in.savedFiles.Store(hash, true)
 		}
-		in.lead.inherited.Store(true)
+		in.spool.inherited.Store(true)
 		in.saveWith(writer)
 	})
 	return in.writer.Load() != nil
@@ -73,13 +74,13 @@ type promotionMemo struct {
 	HostFiles []fileref.HostFile
 }
 
-func (p *promotion) memo() []byte {
-	memo, _ := json.Marshal(promotionMemo{p.name, p.pause, p.hostFiles}) // It is of plain fields.
+func memoOf(swap *save.Step) []byte {
+	memo, _ := json.Marshal(promotionMemo{swap.Label, swap.Cut.Pause, swap.Cut.HostFiles}) // It is of plain fields.
 	return memo
 }
 
-// commitInherited repeats the swap that an earlier worker has left in doubt, if any. It is the first work of the instance's goroutine.
-func (in *saver) commitInherited() {
+// inheritSwap has a new machine repeat the swap that an earlier worker has left in doubt, if there is one.
+func (in *saver) inheritSwap(m *save.Machine) {
 	upload, data := in.writer.Load().Unfinished()
 	if upload == nil {
 		return
@@ -89,11 +90,8 @@ func (in *saver) commitInherited() {
 		in.cancel(fmt.Errorf("finish the last worker's commit: %w", err))
 		return
 	}
-	r := receipt{at: upload.Kept().CutAt, pause: memo.Pause, hostFiles: memo.HostFiles, inherited: true}
-	in.lead.promotion = &promotion{receipt: r, name: memo.Name, began: time.Now(), upload: upload, done: make(chan struct{})}
-	close(in.lead.promotion.done)
-	in.client().Inherit()
-	in.commitPromotion()
+	in.promotedAt = time.Now()
+	m.Inherit(in.promotedAt, save.Cut{At: upload.Kept().CutAt, Pause: memo.Pause, HostFiles: memo.HostFiles}, memo.Name, upload)
 }
 
 // noteStoredFiles tells the next worker which host files the store has. It runs on the instance's goroutine.
@@ -102,7 +100,7 @@ func (in *saver) noteStoredFiles() {
 	for hash := range in.savedFiles.Range {
 		hashes = append(hashes, hash.(string))
 	}
-	if slices.Sort(hashes); !slices.Equal(hashes, in.lead.storedFiles) && statefile.Save(in.path(storedFilesFile), hashes) == nil {
-		in.lead.storedFiles = hashes
+	if slices.Sort(hashes); !slices.Equal(hashes, in.spool.storedFiles) && statefile.Save(in.path(storedFilesFile), hashes) == nil {
+		in.spool.storedFiles = hashes
 	}
 }

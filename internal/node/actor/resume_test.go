@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -49,7 +50,7 @@ func TestAnInheritedSwapKeepsItsLabelAndSavesNoMomentOfTheNextWorker(t *testing.
 	must(err)
 	stopped, stop := context.WithCancel(ctx)
 	stop()
-	writer.Swap(stopped, upload, snapshot.CommitOptions{Memo: (&promotion{name: "label"}).memo()})
+	writer.Swap(stopped, upload, snapshot.CommitOptions{Memo: memoOf(&save.Step{Label: "label"})})
 	spool()
 
 	writer, err = repo.ResumeWriter(ctx, nil, packstore.NewSpool(in.path(spoolDir)), nil)
@@ -59,7 +60,10 @@ func TestAnInheritedSwapKeepsItsLabelAndSavesNoMomentOfTheNextWorker(t *testing.
 	defer in.events.Close()
 	in.volume = new(volume.Volume)
 	in.writer.Store(writer)
-	in.commitInherited()
+	in.running.Go(in.drive)
+	defer in.running.Wait()
+	defer in.cancel(nil)
+	must(in.depart(ctx)) // That comes after the inherited swap.
 	head, err = repo.Heads.Get(ctx, "a")
 	must(err)
 	_, err = repo.Packs.Open(ctx, head.Latest().Manifest)

@@ -58,38 +58,9 @@ func (in *saver) saveWith(writer *snapshot.Writer) {
 	in.meter.open(writer.Head().Meter, in.record, in.path(meterFile))
 	writer.Meter = in.readMeter
 	in.writer.Store(writer)
-	in.running.Go(in.run)
-	in.running.Go(in.keepLimits)
-}
-
-// run is the instance's goroutine. It returns when the instance should end.
-func (in *saver) run() {
 	in.beginSaving()
-	in.commitInherited()
-	for in.ctx.Err() == nil {
-		// On a slow store a routine checkpoint is always due, and would win half the draws below.
-		select {
-		case task := <-in.tasks:
-			task()
-			continue
-		default:
-		}
-		select {
-		case <-in.ctx.Done():
-		case task := <-in.tasks:
-			task()
-		case work := <-in.granted():
-			work()
-		case <-in.mayPromote:
-			in.promote()
-		case <-in.lead.uploaded():
-			in.commitPromotion()
-		case <-in.lead.crowded:
-			in.emptySpool()
-		case <-in.lead.deserted:
-			in.saveDeserted()
-		}
-	}
+	in.running.Go(in.drive)
+	in.running.Go(in.keepLimits)
 }
 
 // watchProgram keeps the program's output, and reports its exit once that is all kept.

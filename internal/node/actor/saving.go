@@ -7,59 +7,93 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// A saver takes an instance's checkpoints, when the worker's scheduler grants them or a departure asks.
+// A saver drives an instance's [save.Machine] on the instance's goroutine, and carries out its steps.
 type saver struct {
 	*parts
 	// writer is nil until Open.
 	writer atomic.Pointer[snapshot.Writer]
-	// running counts the instance's goroutine, and tasks carries work to it.
-	running   sync.WaitGroup
-	tasks     chan func()
+	// running counts the instance's goroutine and its helpers. stopped is closed once that goroutine has ended.
+	running sync.WaitGroup
+	stopped chan struct{}
+	mail    mailbox
+	// client joins the scheduler when it is first called, and joined says that it has been.
+	client    func() *sched.Client
+	joined    atomic.Bool
+	feed      *ship.Feed
+	spool     spool
 	watermark watermark
-
-	// client joins the scheduler when it is first called.
-	client func() *sched.Client
-	work   chan func()
-	// limit is the [sched.Job.Limit] of the last cut that the scheduler granted.
-	limit atomic.Uint64
-	// provisional is its [sched.Job.Provisional], and joined says that client has been called.
-	provisional, joined atomic.Bool
-	// mayPromote delivers the scheduler's leave for that.
-	mayPromote chan struct{}
-	lead       lead
-	trials     trials
-	// hurried is what [Instance.Hurry] has last been told.
-	hurried atomic.Bool
-	// charged is the memory, page cache included, that the actor had before its last granted cut.
-	charged atomic.Int64
+	// asked is signalled by each request for a checkpoint.
+	asked chan struct{}
 	// mayLoad is closed when it is the volume's turn to load.
-	mayLoad  chan struct{}
-	requests requests
+	mayLoad chan struct{}
+	// hurried is what [Instance.Hurry] has last been told, and promoting says that a Promote step is under way.
+	hurried, promoting atomic.Bool
 	// committedCut is the generation of the last cut that was begun, or 0 if that is not committed.
 	committedCut atomic.Uint64
-	// Only the instance's goroutine uses the pulse.
-	pulse pulse
-	// failed says that the last granted cut did. Only the instance's goroutine uses it.
-	failed bool
-	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
-	historyLost bool
-	// savedLookups is the version of those in the last cut, or 0 if that has failed. Only the instance's goroutine uses it.
-	savedLookups uint64
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
 	savedFiles sync.Map
+
+	// Only the machine's steps use the rest, or an exit while it has the machine to itself.
+
+	// captured is the cut between a Capture and its Settle, or nil.
+	captured *cut
+	// book ends the commit whose Swap is over.
+	book func() (heads.Head, error)
+	// promotedAt is when the last promotion began.
+	promotedAt time.Time
+	trials     trials
+	pulse      pulse
+	// historyLost says that the volume's saved history is to be dropped.
+	historyLost bool
+	// savedLookups is the version of those in the last cut, or 0 if that has failed.
+	savedLookups uint64
+}
+
+// A mailbox carries calls of the machine to the instance's goroutine, in order. Its lock is a leaf.
+type mailbox struct {
+	mu      sync.Mutex
+	calls   []func(*save.Machine)
+	arrived chan struct{}
+}
+
+// tell has the instance's goroutine make a call between two steps. It never waits.
+func (in *saver) tell(call func(*save.Machine)) {
+	in.mail.mu.Lock()
+	defer in.mail.mu.Unlock()
+	in.mail.calls = append(in.mail.calls, call)
+	chans.Signal(in.mail.arrived)
+}
+
+func (in *saver) readMail(m *save.Machine) {
+	in.mail.mu.Lock()
+	calls := in.mail.calls
+	in.mail.calls = nil
+	chans.Clear(in.mail.arrived)
+	chans.Clear(in.asked)
+	in.mail.mu.Unlock()
+	if err := in.Err(); err != nil {
+		m.Stop(err)
+	}
+	for _, call := range calls {
+		call(m)
+	}
 }
 
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
 func (in *saver) initSaving() {
-	in.work, in.mayLoad, in.mayPromote = make(chan func(), 1), make(chan struct{}), make(chan struct{}, 1)
-	in.lead.crowded, in.lead.deserted, in.lead.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	in.stopped, in.mayLoad = make(chan struct{}), make(chan struct{})
+	in.mail.arrived, in.asked, in.spool.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	in.feed = ship.NewFeed(in.ID(), feedSource{in})
 	in.client = sync.OnceValue(func() *sched.Client {
-		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved(), Ahead: in.lead.inherited.Load() && in.mayRunAhead()}, in.grant)
+		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved(), Ahead: in.spool.inherited.Load() && in.mayRunAhead()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		in.joined.Store(true)
 		return client
@@ -73,12 +107,24 @@ func (in *saver) unsaved() time.Duration {
 	return max(0, min(time.Since(in.status.CutAt), time.Since(in.record.Started)))
 }
 
+func (in *saver) grant(job sched.Job) {
+	switch job.Kind {
+	case sched.Load:
+		close(in.mayLoad)
+	case sched.Compact:
+		go in.compact()
+	default:
+		in.tell(func(m *save.Machine) { m.Granted(job) })
+	}
+}
+
 // beginSaving has a running instance saved, loaded and collected until it ends.
 func (in *saver) beginSaving() {
 	go func() {
 		in.awaitFullSpeed()
 		if in.record.RestoredFrom > 0 {
-			in.charged.Store(in.memoryCharged())
+			charged := facts{in}.Charged()
+			in.tell(func(m *save.Machine) { m.SetCharged(charged) })
 		}
 		in.client()
 	}()
@@ -90,130 +136,102 @@ func (in *saver) beginSaving() {
 	}
 }
 
-// granted delivers checkpoints, which the instance's goroutine must run while the actor is running.
-func (in *saver) granted() <-chan func() { return in.work }
-
-func (in *saver) grant(job sched.Job) {
-	switch job.Kind {
-	case sched.Load:
-		close(in.mayLoad)
-	case sched.Compact:
-		go in.compact()
-	case sched.Promote:
-		in.mayPromote <- struct{}{} // No other is granted before this one has ended.
-	default:
-		in.limit.Store(job.Limit)
-		in.provisional.Store(job.Provisional)
-		in.queueCut()
-	}
-}
-
-func (in *saver) queueCut() {
-	select {
-	case in.work <- in.saveGranted:
-	default: // One that a move has overtaken is still there, and will do.
-	}
-}
-
-// saveGranted takes the checkpoint that the scheduler has admitted, and answers those who wait for one.
-func (in *saver) saveGranted() {
-	client, charged := in.client(), in.memoryCharged()
-	if !client.Begin(uint64(max(0, charged-in.charged.Load())) / sched.Shrink) {
-		return
-	}
-	if in.provisional.Load() {
-		if in.charged.Store(charged); in.resting() {
-			client.End(sched.Outcome{Unchanged: true})
-		} else {
-			in.evictIfFailing(in.saveBegun(in.ctx, request{routine: true, provisional: true}))
+// drive is the instance's goroutine. It returns once the instance has ended, and its machine has wound down.
+func (in *saver) drive() {
+	defer close(in.stopped)
+	interval := in.record.Spec.Interval
+	m := save.New(save.Config{
+		Scheduler: func() save.Scheduler { return in.client() }, Instance: facts{in},
+		OnRequest: interval < 0, Batches: interval == 0 || interval >= time.Second,
+	})
+	in.inheritSwap(m)
+	for ended := in.ctx.Done(); ; {
+		in.readMail(m)
+		step, again := m.Next(time.Now())
+		if step != nil {
+			in.take(m, step)
+			continue
+		} else if m.Over() {
+			return
 		}
-		return
-	}
-	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
-	if more {
-		client.Ask()
-	}
-	if len(waiters) == 0 && !in.writer.Load().Compacted() && in.resting() {
-		in.pulse.at = time.Now()
-		in.charged.Store(charged)
-		client.End(sched.Outcome{Unchanged: true})
-		return
-	}
-	if len(waiters) == 0 && in.onlyTicks() && client.MayWait() {
-		client.End(sched.Outcome{Ticking: true})
-		return
-	}
-	if limit := in.limit.Load(); len(waiters) == 0 && (in.record.Spec.Interval < 0 || limit > 0 && in.exceeds(limit)) {
-		client.End(sched.Outcome{})
-		return
-	}
-	in.charged.Store(charged)
-	answer := func(result saved) { in.answer(waiters, result) }
-	if len(waiters) > 0 && in.streams() && in.lead.promotion == nil {
-		in.saveStreaming(request{name: label}, answer)
-		return
-	}
-	req := request{name: label, routine: len(waiters) == 0}
-	if req.routine && in.lead.bulky {
-		req.beside = in.copyToFollower()
-	}
-	result := in.saveBegun(in.ctx, req)
-	in.lead.bulky = result.stats.StoredBytes-result.stats.GrownBytes > bulkyCut
-	answer(result)
-	in.evictIfFailing(result)
-}
-
-// leastEvicted is the least memory of a stage that is worth the disk's time.
-const leastEvicted = 16 << 20
-
-// evictIfFailing keeps an actor whose pages no commit may take soon from holding the buffer that its neighbours' cuts need.
-func (in *saver) evictIfFailing(last saved) {
-	lasting := in.failed || in.record.Spec.Interval < 0
-	in.failed = last.err != nil
-	if memory, _ := in.stage.Usage(); in.failed && lasting && memory >= leastEvicted {
-		in.stage.Evict(in.ctx)
+		var due <-chan time.Time
+		if !again.IsZero() {
+			due = time.After(time.Until(again))
+		}
+		select {
+		case <-in.mail.arrived:
+		case <-due:
+		case <-ended:
+			ended = nil
+		}
 	}
 }
 
-func (in *saver) memoryCharged() int64 {
-	bytes, _ := in.sandbox.Cgroup().MemoryUsage() // It fails only as the instance ends.
+// take carries out a step, or begins one for the background.
+func (in *saver) take(m *save.Machine, s *save.Step) {
+	run := func() save.Result { return in.carryOut(s) }
+	if s.Kind == save.Promote {
+		run = in.beginPromotion(s)
+	}
+	if s.Background {
+		in.running.Go(func() {
+			result := run()
+			in.tell(func(m *save.Machine) { m.Done(time.Now(), s, result) })
+		})
+		return
+	}
+	result := run()
+	in.readMail(m)
+	m.Done(time.Now(), s, result)
+}
+
+func (in *saver) carryOut(s *save.Step) (r save.Result) {
+	switch s.Kind {
+	case save.Examine:
+		r.Finding = in.examine(s)
+	case save.Capture:
+		r = in.capture(s.Job)
+	case save.Spool:
+		r.Stats, r.Err = in.spoolCut(s)
+	case save.Upload:
+		r = in.upload(s)
+	case save.Swap:
+		in.swap(s)
+	case save.Book:
+		r.Head, r.Err = in.bookCommit(s)
+	case save.Settle:
+		r.Err = in.settle(s)
+	case save.OfferEarly:
+		in.offerEarly(s)
+	case save.Respool:
+		in.respool(s.Cut)
+	case save.Audit:
+		r.Whole, r.Err = in.audit()
+	case save.Evict:
+		in.evict()
+	}
+	return r
+}
+
+// facts is the [save.Instance] of a saver that has a writer.
+type facts struct{ in *saver }
+
+func (f facts) Charged() int64 {
+	bytes, _ := f.in.sandbox.Cgroup().MemoryUsage() // It fails only as the instance ends.
 	return bytes
 }
 
-// save takes a checkpoint that cannot wait, as for a move or a suspension, ahead of the scheduler's.
-// Precondition: it runs on the instance's goroutine, or in a departure.
-func (in *saver) save(ctx context.Context, req request) saved {
-	in.client().Hurry()
-	return in.saveBegun(ctx, req)
+func (f facts) Backlog() (uint64, bool) {
+	backlog, ahead := f.in.writer.Load().Backlog()
+	return backlog.StoredBytes - backlog.GrownBytes, ahead
 }
 
-// faultTime is about what the first write to a page after a cut costs the actor.
-const faultTime = 1500 * time.Nanosecond
+func (f facts) Deserted() bool { return !f.in.feed.Followed() && f.in.feed.Progress().Holder != "" }
 
-// report tells the scheduler how a checkpoint ended.
-func (in *saver) report(result saved) {
-	client := in.client()
-	client.Followed(in.mayRunAhead())
-	client.End(in.outcome(result))
-	if result.err == nil && in.writer.Load().Wasteful() {
-		client.Want(sched.Compact)
-	}
-}
+func (f facts) CheckLabel(label string) error { return f.in.writer.Load().Head().CheckName(label) }
 
-// exceeds estimates whether a checkpoint would upload at least limit bytes, without stopping the actor.
-func (in *saver) exceeds(limit uint64) bool {
-	memory := in.tree.Dirty()
-	if memory/sched.Shrink >= limit {
-		return true
-	}
-	files, _ := in.volume.Dirty(in.ctx) // A volume that has failed ends the instance.
-	return (memory+files)/sched.Shrink >= limit
-}
-
-// sizeOf returns about what uploading changes will take.
-func sizeOf(changes []page.Change) (size uint64) {
-	for _, c := range changes {
-		size += c.Written.Len()
-	}
-	return size / sched.Shrink
-}
+func (f facts) MaySpool() bool    { return f.in.writer.Load().MayRunAhead() }
+func (f facts) MayRunAhead() bool { return f.in.mayRunAhead() }
+func (f facts) Hurried() bool     { return f.in.hurried.Load() }
+func (f facts) Wasteful() bool    { return f.in.writer.Load().Wasteful() }
+func (f facts) SpoolEvicted()     { f.in.noteSpoolEvicted() }

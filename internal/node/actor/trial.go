@@ -57,9 +57,17 @@ type trials struct {
 	timeouts int
 }
 
+// A request says what a cut is for.
+type request struct {
+	// routine says that nobody waits for it, last that its actor stays stopped, and moves that it is part of a move.
+	routine, last, moves bool
+	// provisional says that it is for the follower, if it can be, and promoted that its promotion then begins at once.
+	provisional, promoted bool
+}
+
 // vetCut returns a [*life.CaptureError] if c cannot be restored, and an [errMistrial] if that is unknown.
 func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req request) error {
-	if req.handover != nil && req.beside != nil { // A move's target rebuilds it before the commit.
+	if req.last && req.moves { // A move's target rebuilds it before the commit.
 		return nil
 	}
 	return in.trials.judge(ctx, c.Shape(), req, func() error {
@@ -68,11 +76,6 @@ func (in *saver) vetCut(ctx context.Context, c *cut, changes []page.Change, req 
 		slog.Info("tried a restore", "actor", in.record.Spec.Name, "took", round(time.Since(began)), "error", err)
 		return err
 	})
-}
-
-// mayPassUntried reports whether a cut goes on although vetCut has returned err. It does if the work in it could otherwise be lost with the host.
-func (in *saver) mayPassUntried(err error, onlyForFollower bool) bool {
-	return errors.Is(err, errMistrial) && (onlyForFollower || in.hurried.Load())
 }
 
 // judge calls try as often as it takes to decide about a cut of that shape.
@@ -122,7 +125,7 @@ func (t *trials) judge(ctx context.Context, traits shape.Shape, req request, try
 	t.restUntil = time.Now().Add(min((trialShare-1)*time.Since(began), rest))
 	if !errors.Is(err, errMistrial) {
 		t.refusal, t.suspects = &life.CaptureError{Err: tracee.Unsupported("a state whose restore fails: %v", err)}, untried
-	} else if !suspect || req.beside != nil { // A move's target can decide.
+	} else if !suspect || req.moves { // A move's target can decide.
 		t.mistrial = err
 		return err
 	}

@@ -24,7 +24,7 @@ func TestWhichCutsAreTriedAndRefused(t *testing.T) {
 	small, large, other := shape.Shape{1: 1}, shape.Shape{1: 2}, shape.Shape{1: 1, 2: 1}
 	bad, mistrial := errors.New("permission denied"), fmt.Errorf("%w: the disk is full", errMistrial)
 	passes, fails := []error{nil}, []error{bad, bad}
-	routine, last := request{routine: true}, request{handover: &lastCut{}}
+	routine, last := request{routine: true}, request{last: true}
 	for name, cuts := range map[string][]cut{
 		"no sandbox":        {{}},
 		"only what is new":  {{shape: small, trials: passes}, {shape: small}, {shape: large, trials: passes}, {shape: other, trials: passes}, {shape: small}, {shape: large}},

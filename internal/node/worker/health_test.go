@@ -2,6 +2,9 @@ package worker
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 func TestOnlyADiskThatFinishesNoWriteIsStalled(t *testing.T) {
@@ -119,8 +123,11 @@ func TestAMovesSourceIsNotHeldByADiskThatHangsUnderIt(t *testing.T) {
 			return fmt.Sprint(err)
 		},
 		"pack": func(w *worker) string {
-			answer := httptest.NewRecorder()
-			w.packHandler(w.host.AddPack).ServeHTTP(answer, httptest.NewRequestWithContext(context.Background(), http.MethodPut, "/", nil))
+			mux, answer := http.NewServeMux(), httptest.NewRecorder()
+			req := httptest.NewRequestWithContext(context.Background(), http.MethodPut, "/packs/a/key", nil)
+			req.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{OrganizationalUnit: []string{string(pki.Worker)}}}}}}
+			w.servePacks(mux)
+			mux.ServeHTTP(answer, req)
 			return answer.Body.String()
 		},
 	} {

@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -78,8 +79,8 @@ type Steps interface {
 	Rehearsal() bool
 	Thaw(ctx context.Context, head heads.Head) error
 	Open(ctx context.Context, head heads.Head) error
-	Round(ctx context.Context, slowed bool, beside actor.Beside) error
-	Cut(ctx context.Context, quiet func(), beside actor.Beside) (heads.Kept, error)
+	Round(ctx context.Context, slowed bool, beside ship.Beside) error
+	Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error)
 	Fence(ctx context.Context) error
 	Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error)
 	Exit(ctx context.Context, code int) error

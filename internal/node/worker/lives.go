@@ -229,6 +229,6 @@ func (l *lives) wait() {
 	l.alarm.Stop()
 	l.worker.mu.Unlock()
 	l.stepping.Wait()
-	l.peers.client.CloseIdleConnections()
-	l.peers.bulk.CloseIdleConnections()
+	l.peers.Calls.CloseIdleConnections()
+	l.peers.Bulk.CloseIdleConnections()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -30,9 +31,9 @@ const startPatience = 30 * time.Second
 // rebuildPoll is how often a target is asked whether its rebuild advances.
 const rebuildPoll = 10 * time.Second
 
-// peers calls the workers that actors move to, and sends packs to followers through bulk.
+// peers calls the workers that actors move to, and those that follow them.
 type peers struct {
-	client, bulk *http.Client
+	*ship.Sender
 	// keys has the encoded rings of the actors that are moving, by their IDs.
 	keys *sync.Map
 }
@@ -40,11 +41,11 @@ type peers struct {
 func newPeers(id *pki.Identity) peers {
 	transport := rpc.NewTransport(id, pki.Worker)
 	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
-	return peers{&http.Client{Transport: transport}, &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}, &sync.Map{}}
+	return peers{&ship.Sender{Calls: &http.Client{Transport: transport}, Bulk: &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}}, &sync.Map{}}
 }
 
 func (p peers) at(address string) stetv1connect.WorkerServiceClient {
-	return stetv1connect.NewWorkerServiceClient(p.client, "https://"+address)
+	return stetv1connect.NewWorkerServiceClient(p.Calls, "https://"+address)
 }
 
 func (p peers) warm(ctx context.Context, address, id string) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -77,7 +78,7 @@ func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			target := &lives{storm: newStorm(), worker: &worker{host: slowHost{advances: advances}}}
 			defer target.stepping.Wait()
-			source := &lives{storm: newStorm(), worker: &worker{}, peers: peers{client: &http.Client{Transport: rebuilder{target: orders{target}}}, keys: &sync.Map{}}}
+			source := &lives{storm: newStorm(), worker: &worker{}, peers: peers{Sender: &ship.Sender{Calls: &http.Client{Transport: rebuilder{target: orders{target}}}}, keys: &sync.Map{}}}
 			send := &life.Step{Kind: life.Send, Address: "target.test", Order: &life.Order{Kind: life.Prepare, ID: "a"}}
 			began := time.Now()
 			err := source.step(t.Context(), send, &running{Instance: smallInstance{}}).Err

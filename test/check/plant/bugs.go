@@ -17,8 +17,8 @@ var (
 // Bugs has one or more for each promise.
 var Bugs = []Bug{
 	{"ack-before-commit", judge.Durable, history.Plain, times(1, "death-after-ack"), []Edit{{
-		"internal/node/actor/requests.go", "case result := <-w.reply:",
-		"default: defer in.ask(label); return in.Status().Generation + 1, nil\ncase result := <-w.reply:",
+		"internal/node/actor/requests.go", "case outcome := <-reply:",
+		"default: defer in.ask(label); return in.Status().Generation + 1, nil\ncase outcome := <-reply:",
 	}}},
 	{"ack-before-sync", judge.Durable, history.Plain, times(4, "store-restart"), []Edit{
 		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},
@@ -58,10 +58,10 @@ var Bugs = []Bug{
 		"internal/control/service/drain.go", "empty && v.Empty", "empty",
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
-		{"internal/node/actor/cut.go", "Hold: req.handover != nil,", ""},
-		{"internal/node/actor/cut.go", "k.request.handover.quiet()", ""},
+		{"internal/node/actor/cut.go", "Hold: from.last != nil,", ""},
+		{"internal/node/actor/cut.go", "k.last.quiet()", ""},
 		{"internal/node/actor/handover.go", "in.tree.CheckHeld()", "nil"},
-		{"internal/node/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
+		{"internal/node/actor/checkpoint.go", "in.captured = c", "in.captured = c; if from.last != nil { time.Sleep(200 * time.Millisecond) }"},
 	}},
 	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{
 		{"internal/control/lease/lease.go", "fallback = 1500 * time.Millisecond", "fallback = time.Hour"},
@@ -190,7 +190,7 @@ var Bugs = []Bug{
 		"internal/snapshot/offer.go", "i < len(o.Packs) &&", "i < len(o.Packs)/2 &&",
 	}}},
 	{"provisional-shown-as-saved", judge.Fresh, history.Hot, times(4, "hot-both-fail"), []Edit{{
-		"internal/node/actor/delivery.go", "s.FollowerAt = at", "s.FollowerAt, s.CutAt = at, at",
+		"internal/node/actor/rest.go", "follower.Bytes", "follower.Bytes; if follower.At.After(s.CutAt) { s.CutAt = follower.At }",
 	}}},
 	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
 		"internal/snapshot/provisional.go", "} else if note.Ref == (format.Ref{}) {", "} else if true {",

@@ -7,6 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -36,7 +37,8 @@ func TestAVolumeThatCouldNotMakeUpForItsSpoolDoesNotRunAhead(t *testing.T) {
 
 	in := &saver{parts: &parts{host: &Host{}, volume: &volume.Volume{}}}
 	in.writer.Store(writer)
-	in.lead.follower.Store(new(Follower))
+	in.feed = ship.NewFeed("a", nil)
+	in.feed.SetFollower(new(ship.Sender).Follower("elsewhere", "a"))
 	if !writer.MayRunAhead() || in.mayRunAhead() {
 		t.Errorf("its writer may run ahead: %v; the instance may: %v", writer.MayRunAhead(), in.mayRunAhead())
 	}

@@ -1,0 +1,173 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/room"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/ship"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
+)
+
+// This file is the owner's side of provisional cuts: it spools them and has them delivered.
+// None moves the watermark or the status of what is saved before its commit. See journal/hot-actors.md.
+
+// spoolDir is in an instance's directory.
+const spoolDir = "spool"
+
+// spoolRest is how long an instance does without provisional cuts after the disk has refused one, and a follower after its disk was short of room.
+const spoolRest = time.Minute
+
+// With its dead pages and the cut that is being written, a spool takes up to spoolGrowth times what the store lacks.
+const spoolGrowth = 3
+
+// A spool is what an instance knows of the cuts that it has and the store lacks. Its writer has those cuts.
+type spool struct {
+	// refused is when the spool last failed, or nil.
+	refused atomic.Pointer[time.Time]
+	// crowded says that the machine is being told that volumes need the spool's room. No other begins until the disk has needed bytes to spare.
+	crowded atomic.Bool
+	needed  atomic.Int64
+	// followed is signalled when the instance is given a follower.
+	followed chan struct{}
+	// resuming decides whether it carries on an earlier worker's spool, and inherited says that it does and has not committed since.
+	resuming  sync.Once
+	inherited atomic.Bool
+	// savingFiles says that the host files of a provisional cut are being stored.
+	savingFiles atomic.Bool
+	// storedFiles is what storedFilesFile has. Only the instance's goroutine uses it.
+	storedFiles []string
+	// failure is why the last promotion failed, unless a commit has come since. The lock of the instance's status guards it.
+	failure string
+}
+
+// SetFollowers says, by their IDs, who follows the actors that run here.
+func (h *Host) SetFollowers(followers map[string]ship.Follower) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, in := range h.instances {
+		follower, followed := followers[id]
+		if old := in.feed.SetFollower(follower); old != follower && followed {
+			chans.Signal(in.spool.followed)
+		} else if old != follower {
+			in.tell((*save.Machine).Deserted)
+		}
+		if in.joined.Load() {
+			in.client().Followed(in.mayRunAhead())
+		}
+	}
+}
+
+// feedSource is the [ship.Source] of a saver that has a writer.
+type feedSource struct{ in *saver }
+
+func (s feedSource) OpenSpooled(key string) (io.ReadCloser, int64, error) {
+	return s.in.writer.Load().OpenSpooled(key)
+}
+
+func (s feedSource) OpenHostFile(f fileref.HostFile) (io.ReadCloser, error) {
+	return s.in.host.hostFiles.Open(f)
+}
+
+func (s feedSource) UnsavedHostFiles(files []fileref.HostFile) map[string]int64 {
+	return s.in.unsavedHostFiles(files)
+}
+
+// mayRunAhead needs a volume that can make up for the loss of the spool. A new worker does not wait to be told of the follower.
+func (in *saver) mayRunAhead() bool {
+	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.disk.spare.Load() >= in.spool.needed.Load()
+	return (in.feed.Followed() || in.spool.inherited.Load()) && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
+}
+
+func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }
+
+// emptySpools has every instance store what it has spooled. It does not wait.
+func (h *Host) emptySpools() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, in := range h.instances {
+		if !in.spool.crowded.Swap(true) {
+			in.tell(func(m *save.Machine) {
+				in.spool.crowded.Store(false)
+				m.Crowded()
+			})
+		}
+	}
+}
+
+// noteSpoolEvicted keeps a spool that gives its room back from growing again before it fits.
+func (in *saver) noteSpoolEvicted() {
+	backlog, _ := in.writer.Load().Backlog()
+	in.spool.needed.Store(room.Of(in.host.config.Dir).Floor() + spoolGrowth*int64(backlog.StoredBytes))
+}
+
+// openSpool gives a new writer the instance's spool. The volume has forgotten the changes that an earlier worker has put there.
+func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
+	spool := packstore.NewSpool(in.path(spoolDir))
+	err := writer.UseSpool(ctx, spool)
+	if !errors.Is(err, snapshot.ErrSpoolLost) {
+		return err
+	}
+	slog.Info("an actor's files are saved again in full", "actor", in.record.Spec.Name, "reason", err)
+	if err := in.volume.Resave(ctx, true); err != nil {
+		return err
+	}
+	in.volume.ResaveUnlinked()
+	spool.Clear()
+	return nil
+}
+
+// spoolCut makes the captured cut the newest provisional one, and begins to send it to the follower.
+func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, _ error) {
+	c, ctx := in.captured, in.ctx
+	in.client().Captured(ctx, sizeOf(c.changes))
+	d := in.feed.Begin(ctx, c.HostFiles)
+	var offer *snapshot.Offer
+	err := in.saveHostFilesIfQuick(ctx, c.HostFiles)
+	if err == nil {
+		in.noteStoredFiles()
+		offer, stats, err = in.writer.Load().Spool(ctx, in.content(c), d.Add)
+	}
+	if errors.Is(err, packstore.ErrSpool) {
+		in.spool.refused.Store(new(time.Now()))
+	}
+	if err == nil {
+		if err = errors.Join(in.volume.Err(), in.checkKills()); err != nil {
+			in.cancel(err) // The writer has a cut that must never be committed.
+		}
+	}
+	if err != nil {
+		d.Stop()
+		return snapshot.Stats{}, err
+	}
+	in.noteKept(c, stats.ChangedBytes)
+	offers := []*snapshot.Offer{offer}
+	if s.Upload == nil { // Otherwise the status says why that swap waits.
+		in.updateStatus(func(status *Status) { status.LastError = in.spool.failure })
+	} else if early, err := in.writer.Load().OfferEarly(d.Context(), s.Upload, d.Add); early != nil {
+		// The early offer goes first, since a later cut on the old base would void the follower's cut on the new one.
+		offers = []*snapshot.Offer{early, offer}
+	} else if err != nil {
+		d.Fail(err)
+	}
+	in.deliver(d, c.At, offers...)
+	return stats, nil
+}
+
+// deliver finishes a delivery in the background. Only the next provisional cut waits for that.
+func (in *saver) deliver(d *ship.Delivery, at time.Time, offers ...*snapshot.Offer) {
+	done := in.client().Delivering()
+	go func() {
+		defer done()
+		d.Finish(at, offers...)
+	}()
+}

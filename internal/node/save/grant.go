@@ -1,0 +1,101 @@
+package save
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/node/sched"
+)
+
+// This file makes jobs of the scheduler's grants, and of the troubles that cannot wait for one.
+
+// A follower is sent routine generations of over bulkyCut bytes while they are stored. If it fetched them, it would always lack the newest.
+const bulkyCut = 32 << 20
+
+// emptyAgain is how soon a spool that could not be emptied is tried again.
+const emptyAgain = 5 * time.Second
+
+// takeGrant begins the cut that the scheduler has admitted, unless a move has overtaken it.
+func (m *Machine) takeGrant() {
+	grant, charged := *m.grant, m.Instance.Charged()
+	m.grant = nil
+	if !m.Scheduler().Begin(uint64(max(0, charged-m.charged)) / sched.Shrink) {
+		return
+	}
+	if grant.Provisional {
+		m.examine(Step{Job: &Job{Route: ToFollower, evicts: true}}, charged)
+		return
+	}
+	label, requests := m.takeRequests()
+	if len(requests) == 0 {
+		job := &Job{CopyToFollower: m.bulky, Then: m.noteBulk, evicts: true}
+		m.examine(Step{Job: job, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
+		return
+	}
+	job := &Job{Purpose: Requested, Label: label, evicts: true}
+	if m.streams() && m.promotion.state == None {
+		job.Route = ViaSpool
+	}
+	job.Then = func(o Outcome) {
+		if job.Route == ToStore {
+			m.noteBulk(o)
+		}
+		m.answer(requests, o)
+	}
+	m.charged = charged
+	m.begin(job)
+}
+
+func (m *Machine) noteBulk(o Outcome) { m.bulky = o.Stats.StoredBytes-o.Stats.GrownBytes > bulkyCut }
+
+// examine begins the routine job of s, if the actor has done enough.
+func (m *Machine) examine(s Step, charged int64) {
+	s.Kind, m.cut.state = Examine, Examining
+	m.do(s, func(r Result) {
+		m.cut.state = Idle
+		switch {
+		case r.Finding == Unchanged:
+			m.charged = charged
+			m.end(sched.Outcome{Unchanged: true})
+		case r.Finding == Ticking:
+			m.end(sched.Outcome{Ticking: true})
+		case r.Finding == TooLarge || m.OnRequest && s.Job.Route == ToStore:
+			m.end(sched.Outcome{})
+		default:
+			m.charged = charged
+			m.begin(s.Job)
+		}
+	})
+}
+
+// hurry begins a job ahead of the scheduler's, and outside its budget.
+func (m *Machine) hurry(job *Job) {
+	m.Scheduler().Hurry()
+	m.begin(job)
+}
+
+// end tells the scheduler that a cut is over. A grant that is still here is from before that cut, which has overtaken it.
+func (m *Machine) end(o sched.Outcome) {
+	m.grant = nil
+	m.Scheduler().End(o)
+}
+
+// Crowded says that volumes need the spool's room. Their actors' writes fail meanwhile.
+func (m *Machine) Crowded() { m.crowded = true }
+
+func (m *Machine) emptySpool() {
+	m.crowded = false
+	if _, ahead := m.Instance.Backlog(); ahead && m.now.Sub(m.emptied) >= emptyAgain {
+		m.Instance.SpoolEvicted()
+		m.hurry(&Job{Then: func(Outcome) { m.emptied = m.now }})
+	}
+}
+
+// Deserted says that the instance has lost its follower, and got no other. No other worker then keeps the actor's last minutes.
+func (m *Machine) Deserted() { m.deserted = true }
+
+func (m *Machine) saveDeserted() {
+	m.deserted = false
+	if m.Instance.Deserted() {
+		m.hurry(&Job{})
+	}
+}

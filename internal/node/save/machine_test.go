@@ -1,0 +1,222 @@
+package save
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+const direct = "capture upload swap book settle"
+
+var errFailed = errors.New("it failed")
+
+func TestOneCutAnswersAllRequestsButASecondLabel(t *testing.T) {
+	r := newRig(t)
+	first, plain, second := r.request("a"), r.request(""), r.request("b")
+	r.expect(direct)
+	if len(*first) != 1 || len(*plain) != 1 || len(*second) != 0 || r.last[Swap].Label != "a" || r.last[Swap].Batch {
+		t.Fatalf("the answers are %v, %v and %v, after %+v", *first, *plain, *second, r.last[Swap])
+	}
+	r.Granted(sched.Job{})
+	r.expect(direct)
+	if len(*second) != 1 || (*second)[0].Generation != 2 || r.last[Swap].Label != "b" {
+		t.Errorf("the answer is %v, after %+v", *second, r.last[Swap])
+	}
+}
+
+func TestARequestIsAnsweredByNoCutFromBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.beginPromotion()
+	answers := r.request("")
+	r.expect("")
+	r.finish(Promote)
+	r.expect("offer-early swap")
+	r.finish(Swap)
+	r.expect("book " + direct)
+	if len(*answers) != 1 || (*answers)[0].Generation != 2 {
+		t.Errorf("the answers are %v", *answers)
+	}
+}
+
+func TestARequestAheadOfTheStoreLetsFurtherCutsReachTheFollower(t *testing.T) {
+	r := newRig(t)
+	r.spoolOne()
+	answers := r.request("a")
+	r.expect("capture spool settle promote")
+	r.spoolOne()
+	r.finish(Promote)
+	r.expect("offer-early swap")
+	if len(*answers) > 0 {
+		t.Fatalf("it is answered before its commit: %v", *answers)
+	}
+	r.finish(Swap)
+	r.expect("book respool")
+	if len(*answers) != 1 || (*answers)[0].Generation != 1 || r.last[Swap].Label != "a" {
+		t.Errorf("the answers are %v, after %+v", *answers, r.last[Swap])
+	}
+}
+
+func TestARequestOutlivesTheFailureOfTheSpool(t *testing.T) {
+	r := newRig(t)
+	r.spoolOne()
+	answers := r.request("")
+	r.expect("capture spool settle promote")
+	r.noSpool, r.results[Promote] = true, []Result{{Err: errFailed}}
+	r.finish(Promote)
+	r.expect("")
+	r.Granted(sched.Job{})
+	r.expect(direct)
+	if len(*answers) != 1 || (*answers)[0].Err != nil {
+		t.Errorf("the answers are %v", *answers)
+	}
+}
+
+func TestOnlyProvisionalCutsAreTakenWhileAPromotionsSwapWaits(t *testing.T) {
+	r := newRig(t)
+	r.beginPromotion()
+	r.finish(Promote)
+	r.expect("offer-early swap")
+	r.Granted(sched.Job{Provisional: true})
+	_, again := r.Next(r.now)
+	r.expect("")
+	if again != r.now.Add(swapPatience) {
+		t.Fatalf("it wants to be called again after %v", again.Sub(r.now))
+	}
+	r.now = again
+	r.expect("examine capture spool settle")
+	if r.last[Spool].Upload != r.last[Swap].Upload {
+		t.Error("the cut is not offered on the base that is being committed")
+	}
+	r.noSpool = true
+	r.Granted(sched.Job{Provisional: true})
+	r.expect("examine capture settle")
+	r.Granted(sched.Job{})
+	r.expect("")
+	r.finish(Swap)
+	r.expect("book examine " + direct)
+}
+
+func TestAnUntriedCutReachesOnlyTheFollower(t *testing.T) {
+	r := newRig(t)
+	untried := Result{Cut: Cut{At: r.now}, Mistrial: errFailed}
+	r.results[Capture] = []Result{untried, untried}
+	r.spoolOne()
+	r.Granted(sched.Job{Kind: sched.Promote})
+	r.expect("")
+	answers := r.request("")
+	r.expect("capture settle")
+	if len(*answers) != 1 || !errors.Is((*answers)[0].Err, errFailed) {
+		t.Errorf("the answers are %v", *answers)
+	}
+}
+
+func TestACutIsTakenAgainWhileTheStoreHasLostPages(t *testing.T) {
+	lost := Result{Err: &snapshot.LostError{}}
+	r := newRig(t)
+	r.results[Upload] = slices.Repeat([]Result{lost}, 2*MostCuts-1)
+	failed := r.request("")
+	r.expect("capture upload settle capture upload settle capture upload settle")
+	saved := r.request("")
+	r.expect("capture upload settle capture upload settle " + direct)
+	if !IsLost((*failed)[0].Err) || (*saved)[0].Generation != 1 {
+		t.Errorf("the answers are %v and %v", *failed, *saved)
+	}
+}
+
+func TestOnlyALastingFailureEvictsTheStage(t *testing.T) {
+	r := newRig(t)
+	r.results[Upload] = []Result{{Err: errFailed}, {Err: errFailed}}
+	for _, steps := range []string{"capture upload settle", "capture upload settle evict", direct} {
+		r.Granted(sched.Job{})
+		r.expect("examine " + steps)
+	}
+}
+
+// hold leaves the machine Held. The result fills with the job's outcome.
+func (r *rig) hold() *[]Outcome {
+	r.t.Helper()
+	outcomes := new([]Outcome)
+	r.Depart(func() {})
+	r.expect("")
+	r.Submit(&Job{Purpose: Last, Held: func(heads.Kept) {}, Then: func(o Outcome) { *outcomes = append(*outcomes, o) }})
+	r.expect("capture upload")
+	return outcomes
+}
+
+func TestALastCutIsCommittedOnlyByItsHandover(t *testing.T) {
+	r, to := newRig(t), heads.Owner{Node: "target"}
+	first := r.hold()
+	r.request("")
+	r.Crowded()
+	r.Deserted()
+	r.expect("")
+	r.CallOff()
+	r.expect("settle")
+	second := r.hold()
+	r.HandOver(to, true)
+	r.expect("swap book settle")
+	if !errors.Is((*first)[0].Err, ErrCalledOff) || (*second)[0].Generation != 1 || *r.last[Swap].Handover != to {
+		t.Errorf("the outcomes are %v and %v, after %+v", *first, *second, r.last[Swap])
+	}
+}
+
+func TestADepartureCanGiveUpOnAPromotionsUpload(t *testing.T) {
+	r := newRig(t)
+	r.beginPromotion()
+	r.Depart(func() {})
+	r.expect("")
+	var outcome Outcome
+	round := &Job{Purpose: Round, Then: func(o Outcome) { outcome = o }}
+	r.Submit(round)
+	r.expect("")
+	r.Cancel(round, errFailed)
+	r.finish(Promote)
+	r.expect("")
+	r.Return()
+	r.expect("offer-early swap")
+	if !errors.Is(outcome.Err, errFailed) {
+		t.Errorf("the round ends with %v", outcome.Err)
+	}
+}
+
+func TestAGrantThatAMoveHasOvertakenIsNotTaken(t *testing.T) {
+	r := newRig(t)
+	r.spoolOne()
+	r.told = nil
+	r.Stream(&Job{Purpose: Round})
+	r.Granted(sched.Job{Provisional: true})
+	r.Granted(sched.Job{Kind: sched.Promote})
+	r.expect("capture spool settle promote")
+	if want := []string{"hurry", "promoted", "end"}; !slices.Equal(r.told, want) {
+		t.Errorf("the scheduler has heard %v, want %v", r.told, want)
+	}
+}
+
+func TestAStoppedMachineEndsWhatHasBegun(t *testing.T) {
+	r := newRig(t)
+	outcomes := r.hold()
+	r.Stop(errFailed)
+	r.expect("settle")
+	if !r.Over() || !errors.Is((*outcomes)[0].Err, errFailed) {
+		t.Errorf("it is over: %v, with %v", r.Over(), *outcomes)
+	}
+
+	r = newRig(t)
+	r.Inherit(r.now, Cut{}, "a", &snapshot.Upload{Generation: 1})
+	r.expect("swap")
+	r.Stop(errFailed)
+	r.request("")
+	r.expect("")
+	if r.Over() {
+		t.Fatal("it is over before its swap")
+	}
+	r.finish(Swap)
+	r.expect("book")
+	if !r.Over() || !r.last[Book].Cut.Inherited {
+		t.Errorf("it is over: %v, after %+v", r.Over(), r.last[Book])
+	}
+}
