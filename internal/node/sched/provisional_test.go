@@ -244,3 +244,24 @@ func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromotionThatWasDeclinedWaitsForTheNextCut(t *testing.T) {
+	now := time.Unix(1000, 0)
+	p := NewPlan(now, Config{Bandwidth: 1e9, Processors: 1, Policy: EqualShares})
+	a := p.Join(now, Terms{Interval: time.Minute, Sooner: true, Ahead: true})
+	promotes := func() bool {
+		jobs, _ := p.Step(now, Uplink{})
+		return slices.ContainsFunc(jobs, func(job Job) bool { return job.Kind == Promote })
+	}
+	p.Delivering(a, 1)
+	for cut := range 2 {
+		p.End(now, a, Outcome{Provisional: true, Ahead: true})
+		if !promotes() {
+			t.Fatalf("cut %d is not promoted", cut)
+		}
+		p.Promoted(now, a, Outcome{Ahead: true})
+		if promotes() {
+			t.Fatalf("the promotion of cut %d is granted again at once", cut)
+		}
+	}
+}
