@@ -9,9 +9,9 @@ import (
 )
 
 // saved returns a cluster whose actors have each committed a generation.
-func saved(seed uint64, workers, actors int) *Sim { return save(cluster(seed, workers, actors)) }
+func saved(seed uint64, workers, actors int) *Sim { return saveAll(cluster(seed, workers, actors)) }
 
-func save(s *Sim) *Sim {
+func saveAll(s *Sim) *Sim {
 	for _, w := range s.Workers {
 		for _, id := range w.Actors() {
 			w.Checkpoint(id)

@@ -27,6 +27,10 @@ type instance struct {
 	fetching bool
 	// cutHolder is the last follower that it has sent a provisional cut.
 	cutHolder string
+	// saver is nil unless it is open, and [Sim.Pace] is set. follower may be nil.
+	saver    *saver
+	spool    spool
+	follower *Worker
 }
 
 // A lastCut is a generation that a handover has uploaded.

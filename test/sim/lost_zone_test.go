@@ -18,7 +18,7 @@ func zoned(seed uint64, workers, each int) *Sim {
 	s.Zones = 3
 	s.Hot = func(id string) bool { return crc32.ChecksumIEEE([]byte(id))%25 == 0 }
 	s.Idle = func(id string) bool { return crc32.ChecksumIEEE([]byte(id))%25 >= 10 }
-	return save(populate(s, workers, workers*each))
+	return saveAll(populate(s, workers, workers*each))
 }
 
 func (s *Sim) zone(name string) (workers []*Worker, actors []string) {
@@ -226,7 +226,7 @@ func TestAWorkingActorThatFitsNowhereHoldsUpNoIdleOne(t *testing.T) {
 	s.Create("working", rich.Name)
 	s.Create("idle", poor.Name)
 	s.Run(3 * time.Second)
-	save(s)
+	saveAll(s)
 	rich.Kill()
 	poor.Kill()
 	if s.Run(15 * time.Second); !slices.Equal(left.Actors(), []string{"idle"}) {

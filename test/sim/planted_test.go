@@ -30,6 +30,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		plant.Expect(t, name, edit, "Adoption", "a provisional cut of|and its head names")
 	}
+	const saving = "internal/node/save/"
+	for _, bug := range []struct{ name, file, old, new, caught string }{
+		{"a spooled cut answers a request", "cut.go", "	case promotes:\n", "	case promotes:\n job.tell(o)\n", "is acknowledged, and"},
+		{"a commit beside a promotion", "cut.go", "if m.promotion.state == None {", "if true {", "two uploads|beside another upload"},
+		{"an untried cut is promoted", "promotion.go", " || newest.untried", "", "is stored untried"},
+		{"a failed cut is forgotten", "cut.go", "Err: o.Err, Again: again", "Again: again", "forgets the changes"},
+		{"routine cuts in a departure", "machine.go", "case m.departure.state == departed:", "case m.departure.state == departed && m.submitted != nil:", "beside its departure"},
+	} {
+		plant.Expect(t, bug.name, plant.Edit{File: saving + bug.file, Old: bug.old, New: bug.new}, "SavesAmong", bug.caught)
+	}
 	for name, edit := range map[string]plant.Edit{
 		"a kept actor is given away":   {File: "internal/control/placement/keep.go", Old: "slices.Contains(t.kept, a.ID)", New: "t == nil"},
 		"the leader's word comes late": {File: dir + "keep.go", Old: " || n.now >= max(l.safeUntil, l.vouchedUntil)", New: ""},

@@ -19,6 +19,14 @@ type provisionalCut struct {
 	uploaded, tried, salvaged bool
 }
 
+// newProvisional returns a cut that an instance has made on top of h.
+func (s *Sim) newProvisional(node string, epoch uint64, h heads.Head) heads.Provisional {
+	kept := heads.Kept{Generation: h.NextGeneration(), Manifest: s.newManifest(), CutAt: time.Time{}.Add(time.Minute)}
+	cut := heads.Provisional{Kept: kept, Node: node, Epoch: epoch, Base: h.Latest().Manifest}
+	s.provisional[cut.Manifest] = &provisionalCut{Provisional: cut}
+	return cut
+}
+
 // Stream sends a follower a provisional cut of an actor.
 func (w *Worker) Stream(id string, follower *Worker) {
 	w.tell(id, func(r *run, in *instance) {
@@ -27,9 +35,7 @@ func (w *Worker) Stream(id string, follower *Worker) {
 		if !in.open || !in.live() || h.Generation == 0 {
 			return
 		}
-		kept := heads.Kept{Generation: h.NextGeneration(), Manifest: s.newManifest(), CutAt: time.Time{}.Add(time.Minute)}
-		cut := heads.Provisional{Kept: kept, Node: w.Name, Epoch: in.epoch, Base: h.Latest().Manifest}
-		s.provisional[cut.Manifest] = &provisionalCut{Provisional: cut}
+		cut := s.newProvisional(w.Name, in.epoch, h)
 		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.cuts[id] = cut })
 		in.cutHolder = follower.Name
 		r.changed()

@@ -1,10 +1,10 @@
-// Package sim runs the real code of leases, placement and instances' lives in simulated time,
+// Package sim runs the real code of leases, placement, instances' lives and their saving in simulated time,
 // against models of the network, the store, etcd and actors' processes. A seed fixes the whole run.
 //
 // It checks throughout that a head is never taken from a worker where an instance may still run, that no
 // instance runs once its head was taken, and that each runs once, alone, from what its head names. A handover
 // must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker,
-// and none runs once its removal is over.
+// and none runs once its removal is over. Each generation holds all of the one before, and an acknowledged checkpoint all that preceded its request.
 package sim
 
 import (
@@ -17,6 +17,8 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -49,6 +51,11 @@ type Sim struct {
 	Foresees bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
+	// Pace, if not nil, gives the bytes a second that each actor changes. Instances are then saved by the real machine and scheduler.
+	Pace func(id string) float64
+	// SaveFailures is the share of their captures, trials and uploads that fail, and OnSave, if not nil, sees each step as it begins.
+	SaveFailures float64
+	OnSave       func(w *Worker, id string, step *save.Step)
 	// Detours lets a worker that is cut off from the store reach it through the others.
 	Detours bool
 	// Size, if not nil, gives each actor's memory in place of ActorMemory.
@@ -72,6 +79,8 @@ type Sim struct {
 	Deposals int
 	// Adoptions counts the provisional cuts that followers have committed.
 	Adoptions int
+	// Acknowledged counts the requested checkpoints that were, Promotions those that began, and Inherited the swaps that a new process repeated.
+	Acknowledged, Promotions, Inherited int
 	// LastFailover is the time of the last failover.
 	LastFailover time.Duration
 	// Rebuilds counts the instances that were made, and LastThaw is when one last ran for the first time.
@@ -97,6 +106,12 @@ type Sim struct {
 	lastCuts    map[format.Ref]*lastCut
 	provisional map[format.Ref]*provisionalCut
 	ran         map[life.Epoch]bool
+	// states has the cut that each manifest of a saver holds, and generations the one that each commit did.
+	states      map[format.Ref]*state
+	generations map[generation]*state
+	// uploads has them by the machine's handle, and uploadOf by their manifests.
+	uploads  map[*snapshot.Upload]*upload
+	uploadOf map[format.Ref]*upload
 	// removed has the leader that last buried each actor.
 	removed map[string]*leader
 }
@@ -134,6 +149,7 @@ func New(seed uint64) *Sim {
 		rand:          rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
 		provisional: map[format.Ref]*provisionalCut{}, lastCuts: map[format.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
+		states: map[format.Ref]*state{}, generations: map[generation]*state{}, uploads: map[*snapshot.Upload]*upload{}, uploadOf: map[format.Ref]*upload{},
 	}
 	s.LoseIndex()
 	s.Elect(0)

@@ -25,6 +25,9 @@ type task struct {
 	*run
 	*life.Step
 	over bool
+	// canceled says that it should end. Unless withdraw is nil, that function sees to it.
+	canceled bool
+	withdraw func()
 }
 
 func (t *task) finish(r life.Result) {
@@ -43,6 +46,11 @@ func (t *task) fail(err error) { t.finish(life.Result{Err: err}) }
 
 // cancel ends the task soon, unless it ends first. What it has sent may still arrive.
 func (t *task) cancel() {
+	t.canceled = true
+	if t.withdraw != nil {
+		t.withdraw()
+		return
+	}
 	t.sim.after(&t.process, max(time.Millisecond, t.hang()), func() { t.fail(context.Canceled) })
 }
 
@@ -196,6 +204,13 @@ func (t *task) onInstance() {
 		t.fail(nil)
 		return
 	}
+	if in.saver == nil || !t.onSaver(in.saver) {
+		t.onModel(in)
+	}
+}
+
+func (t *task) onModel(in *instance) {
+	s := t.sim
 	switch t.Kind {
 	case life.Thaw:
 		if h := s.heads[t.ID]; !in.thawed && h.Afresh && slices.Equal(h.Spec.Args, missingProgram) {
@@ -213,6 +228,9 @@ func (t *task) onInstance() {
 				t.fail(heads.ErrFenced)
 			default:
 				in.open = true
+				if s.Pace != nil && in.saver == nil && t.instances[t.ID] == in {
+					t.open(in, h)
+				}
 				t.fail(nil)
 			}
 		})

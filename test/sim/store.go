@@ -127,6 +127,7 @@ func (s *Sim) put(id string, h head) bool {
 		}
 	}
 	s.checkAdoption(id, old, &h)
+	s.checkCommit(id, old, &h)
 	s.heads[id] = new(h.next())
 	return true
 }

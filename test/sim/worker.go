@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -76,6 +77,9 @@ type run struct {
 	callers        map[*life.Order]func(life.Reply)
 	// cuts has the provisional cut that it was last sent of each actor.
 	cuts map[string]heads.Provisional
+	// plan schedules its savers, and planAlarm is when that is next woken.
+	plan      *sched.Plan
+	planAlarm time.Duration
 	// starved counts the instances that were last reported so.
 	starved int
 	// detoured says that it reaches the store through other workers.
@@ -222,12 +226,12 @@ func (w *Worker) Restart() {
 		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts), w.home), version: 1 + uint64(w.clock()),
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){}, cuts: map[string]heads.Provisional{},
 	}
-	r.life.Room = w.room
+	r.life.Room, r.plan = w.room, sched.NewPlan(r.time(), sched.Config{Bandwidth: saveBudget, Processors: 16, Policy: sched.EqualShares})
 	r.holder.Inherit(w.clock(), w.bequest)
 	w.run, r.store = r, storeClient{w.sim, &r.process, w.cutUntil, &w.HeadsCutUntil}
 	for _, id := range w.Actors() {
 		if in := w.instances[id]; in.thawed {
-			in.open = false
+			in.open, in.saver, in.follower = false, nil, nil
 			in.release()
 			w.sim.checkThaw(in)
 			r.life.Recovered(w.clock(), id, in.epoch, in.deadline())
@@ -266,7 +270,9 @@ func (w *Worker) Exit(id string) {
 // Checkpoint sends the commit of a routine checkpoint.
 func (w *Worker) Checkpoint(id string) {
 	w.tell(id, func(r *run, in *instance) {
-		if in.open && in.live() && w.sim.now >= w.DiskHungUntil {
+		if in.saver != nil {
+			w.Request(id, nil)
+		} else if in.open && in.live() && w.sim.now >= w.DiskHungUntil {
 			in.saving = w.storeAway()
 			// An instance has one commit under way at most, so this cannot come after a last cut.
 			version, commit := w.sim.heads[id].version, in.commit(w.sim.newManifest())
@@ -279,6 +285,7 @@ func (w *Worker) Checkpoint(id string) {
 func (w *Worker) Fetch(id string) { w.tell(id, func(_ *run, in *instance) { in.fetching = true }) }
 
 func (w *Worker) drop(id string) {
+	w.instances[id].saver.end()
 	w.sim.instances[id] = slices.DeleteFunc(w.sim.instances[id], func(in *instance) bool { return in.worker == w })
 	delete(w.instances, id)
 }
