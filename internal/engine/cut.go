@@ -21,8 +21,6 @@ type CutOptions struct {
 	// After ends each burst, and returns its error with any of its own. After an error it undoes what
 	// Stopped has done. Without After there is only one burst.
 	After func(error) error
-	// Save runs once a burst has succeeded. If it fails with [obstacle.Lost], another cut may be taken for it.
-	Save func(*Cut) error
 	// Hold leaves the tree stopped after a successful cut, until Resume or Close.
 	Hold bool
 	// Moves says that a held tree is about to be restored elsewhere, and that the time until then counts.
@@ -58,7 +56,7 @@ type Cut struct {
 	state *state
 }
 
-// Cut captures the tree. A failure never harms the actor, and the next cut makes up for it.
+// Cut captures the tree. A failure never harms the actor, and the next cut makes up for it. That also replaces this cut's pages in the stage.
 //
 // It goes on past obstacles for as long as package policy says. If the error still has one, a later call may
 // succeed: see [obstacle.In]. State that cannot be saved gives a [*tracee.UnsupportedError].
@@ -91,10 +89,6 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 			}
 			if c = nil; o.After != nil {
 				last.Err = o.After(plan.Err)
-			}
-		case policy.Save:
-			if o.Save != nil {
-				last.Err = o.Save(cut)
 			}
 		case policy.Finish:
 			if plan.Err != nil {

@@ -221,7 +221,7 @@ func (a *Actor) Kill() {
 }
 
 // TryCut takes a cut, retrying passing obstacles as a worker does, and commits it if
-// commit is true. It sets the options' Stopped, After, Save and Method, and keeps the caller's Stopped.
+// commit is true. It sets the options' Stopped, After and Method, and keeps the caller's Stopped.
 func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 	ctx, cancel := a.context()
 	defer cancel()
@@ -241,13 +241,14 @@ func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 		}
 		return err
 	}
-	o.Save = func(cut *engine.Cut) (err error) {
-		if commit {
-			err = a.commit(cut, files, outputs)
-		}
-		return errors.Join(err, files.Close(err == nil && commit))
+	cut, err := a.Tree.Cut(ctx, o)
+	if err != nil {
+		return nil, err
 	}
-	return a.Tree.Cut(ctx, o)
+	if commit {
+		err = a.commit(cut, files, outputs)
+	}
+	return cut, errors.Join(err, files.Close(err == nil && commit))
 }
 
 func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]byte) error {

@@ -36,8 +36,6 @@ const (
 	Searched
 	// SlowFlush is a flush of the volume that ran past its limit.
 	SlowFlush
-	// Lost says that the store has lost pages which a cut builds on. The next cut holds them again.
-	Lost
 )
 
 func (k Kind) Error() string {
@@ -53,8 +51,6 @@ func (k Kind) Error() string {
 		return "the pause would be long: " + busy
 	case Searched:
 		return "new inotify watches had to be found: " + busy
-	case Lost:
-		return "its lost pages are to be saved again"
 	default:
 		return busy
 	}

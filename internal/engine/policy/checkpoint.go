@@ -20,8 +20,6 @@ const (
 	searchBursts = 5
 	// The wait between bursts doubles from firstBackoff to lastBackoff, give or take a quarter.
 	firstBackoff, lastBackoff = 20 * time.Millisecond, time.Second
-	// MostSaves is how many cuts a checkpoint may upload: one finds that the store has lost pages, and the next may find more.
-	MostSaves = 3
 	// longUnsaved is after how long without a cut being saved matters more to a routine checkpoint than a short pause.
 	longUnsaved = 20 * time.Second
 	// A cut that someone has asked for avoids the vDSO for vdsoTime, and one that is to move for heldVDSOTime.
@@ -42,7 +40,6 @@ const (
 	betweenTries                // A Wait after an attempt.
 	endingBurst                 // EndBurst.
 	betweenBursts               // A Wait after a burst.
-	saving                      // Save.
 )
 
 // A Checkpoint is the progress of one request.
@@ -50,9 +47,7 @@ type Checkpoint struct {
 	policy  *Policy
 	request Request
 	state   state
-	saves   int
 
-	// These start afresh if a cut has to be taken again after its upload.
 	began    time.Time
 	bursts   int
 	searches int // Those of the bursts that have gone to finding watched files.
@@ -107,21 +102,16 @@ func (c *Checkpoint) Next(now time.Time, o Outcome) Plan {
 		return c.afterAttempt(now, o)
 	case endingBurst:
 		return c.afterBurst(now, o)
-	case betweenBursts:
+	default:
 		if o.Err != nil {
 			return c.giveUp(fmt.Errorf("%w: %w", o.Err, c.burst.err), o)
 		}
 		return c.beginBurst(now)
-	default:
-		if c.saves++; obstacle.In(o.Err, obstacle.Lost) && c.saves < MostSaves && !c.request.Hold {
-			return c.beginCut(now)
-		}
-		return Plan{Action: Finish, Err: o.Err}
 	}
 }
 
 func (c *Checkpoint) beginCut(now time.Time) Plan {
-	c.began, c.bursts, c.searches, c.backoff = now, 0, 0, firstBackoff
+	c.began, c.backoff = now, firstBackoff
 	if c.request.Hold {
 		c.policy.flush.raiseTo(LongFlush)
 	}
@@ -233,8 +223,8 @@ func (c *Checkpoint) endBurst(err error) Plan {
 func (c *Checkpoint) afterBurst(now time.Time, o Outcome) Plan {
 	c.bursts, c.burst.err = c.bursts+1, o.Err
 	if o.Err == nil {
-		c.state, c.policy.failingSince = saving, time.Time{}
-		return Plan{Action: Save}
+		c.policy.failingSince = time.Time{}
+		return Plan{Action: Finish}
 	}
 	if obstacle.In(o.Err, obstacle.Searched) {
 		c.searches++

@@ -48,9 +48,7 @@ const (
 	Wait
 	// EndBurst gives back what BeginBurst took. After an error it also undoes the marks. Its outcome includes that error.
 	EndBurst
-	// Save uploads and commits the cut.
-	Save
-	// Finish ends the checkpoint.
+	// Finish ends the checkpoint. Without an error, the last attempt has the cut.
 	Finish
 )
 

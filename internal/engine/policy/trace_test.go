@@ -18,10 +18,9 @@ import (
 //
 //	begin [routine] [hold] [may-be-long] [one-burst] [after=DURATION] [quiet]
 //	attempt [err=KIND] [threads=(N,...)] [paused=DURATION] [took=DURATION] [flush=DURATION] [times=N] [until-finished] [quiet]
-//	save [err=KIND]
 //	call-off
 //
-// Each command goes on to the next attempt, the save or the end, and waits take their least time. An attempt takes
+// Each command goes on to the next attempt or the end, and waits take their least time. An attempt takes
 // as long as its pause, and the pause of a slow stop is its limit. A flush is late if it would take longer than its limit.
 // With quiet, only the last lines are shown. After call-off, the caller's context has ended.
 func TestTraces(t *testing.T) {
@@ -35,7 +34,7 @@ var epoch = time.Unix(1e9, 0)
 var errorsByName = map[string]error{
 	"busy": obstacle.Busy, "slow-stop": obstacle.SlowStop, "woken": obstacle.Woken, "exposed": obstacle.Exposed,
 	"in-vdso": obstacle.InVDSO, "backlog": obstacle.Backlog, "long-pause": obstacle.LongPause, "growing-pause": obstacle.GrowingPause,
-	"searched": obstacle.Searched, "slow-flush": obstacle.SlowFlush, "lost": obstacle.Lost, "unsupported": errors.ErrUnsupported,
+	"searched": obstacle.Searched, "slow-flush": obstacle.SlowFlush, "unsupported": errors.ErrUnsupported,
 }
 
 type trace struct {
@@ -65,11 +64,6 @@ func (tr *trace) run(t *testing.T, d *datadriven.TestData) string {
 			}
 			tr.attempt(t, d)
 		}
-	case "save":
-		if tr.plan.Action != Save {
-			d.Fatalf(t, "no save is due")
-		}
-		tr.advance(Outcome{Err: errorIn(t, d)})
 	case "call-off":
 		tr.calledOff = true
 	default:
@@ -148,13 +142,11 @@ func (tr *trace) advance(o Outcome) {
 			continue
 		case Attempt:
 			line += "attempt: " + tr.describeAttempt()
-		case Save:
-			line += "save"
 		case Finish:
 			if tr.plan.Err != nil {
 				line += "fail: " + tr.plan.Err.Error()
 			} else {
-				line += "saved"
+				line += "captured"
 			}
 		}
 		tr.lines = append(tr.lines, fmt.Sprintf("%.2fs %s", tr.now.Sub(epoch).Seconds(), line))

@@ -82,9 +82,9 @@ func TestADiskThatLongFailedToFlushIsSoonFoundToBeBack(t *testing.T) {
 	var stopped time.Duration
 	now := time.Unix(1e9, 0)
 	back := now.Add(time.Hour)
-	for plan := (Plan{}); plan.Action != Save; now = now.Add(time.Second) {
+	for plan := (Plan{}); plan.Action != Finish || plan.Err != nil; now = now.Add(time.Second) {
 		c := p.Begin(Request{Routine: true})
-		for plan = c.Next(now, Outcome{}); plan.Action != Save && plan.Action != Finish; {
+		for plan = c.Next(now, Outcome{}); plan.Action != Finish; {
 			o := Outcome{Err: plan.Err}
 			if plan.Action == Attempt && now.Before(back) {
 				o = Outcome{Err: obstacle.SlowFlush, Paused: plan.FlushLimit, Flush: &Flush{Late: true}}
