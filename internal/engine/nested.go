@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/nest"
+	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -222,6 +223,21 @@ func (n *nestedRestore) fill(procs map[pidns.ActorPID]*tracee.Process) error {
 	return errors.Join(
 		n.ifMounts((*mounts.Restorer).Complete), n.ifMounts((*mounts.Restorer).SetTimes),
 		n.inEachIPC(func(st *sysv.State) error { return sysv.RestoreNested(n.config.Sandbox, st, procs) }))
+}
+
+// views returns the procs in the sandboxes. It follows fill.
+func (n *nestedRestore) views() (views []procstat.View) {
+	if n.mounts == nil {
+		return nil
+	}
+	for _, proc := range n.mounts.Procs() {
+		views = append(views, procstat.View{
+			Depth: len(n.namespaces.Chain(proc.Pids)),
+			Pid:   func(pid pidns.ActorPID) int32 { return n.namespaces.IDIn(proc.Pids, pid) },
+			Cover: func(sources map[string]string) error { return proc.Cover(n.config.Sandbox, sources) },
+		})
+	}
+	return views
 }
 
 // finish comes once no more file is opened, and no more task made.

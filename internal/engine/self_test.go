@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
@@ -15,6 +17,23 @@ func TestProcessorTimeNeverGoesBack(t *testing.T) {
 			a := enginetest.New(t)
 			a.Install("/app/usage", enginetest.CompileC(t, "testdata/usage.c", flags...))
 			a.Start("/app/usage").Serve()
+		})
+	}
+}
+
+func TestProcessorTimeGoesOnInASandbox(t *testing.T) {
+	t.Parallel()
+	if err := engine.CanNest(); err != nil {
+		t.Skip(err)
+	}
+	for _, build := range []string{
+		"usage -DPIDS", "thread_time -DPIDS", "reaped_time -DPIDS", "nested_time -DPIDS", "usage", "thread_time", "reaped_time", "nested_time -DOWN_CLOCKS",
+	} {
+		t.Run(build, func(t *testing.T) {
+			t.Parallel()
+			a, words := enginetest.New(t), strings.Fields(build)
+			a.Install("/app/program", enginetest.CompileC(t, "testdata/"+words[0]+".c", append(words[1:], "testdata/in_sandbox.c")...))
+			a.Start("/app/program").Serve()
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // keepStarts has the processes of a restore show the start times that they had, and the processor time that they have used.
-func (t *Tree) keepStarts(s *state) (err error) {
+func (t *Tree) keepStarts(s *state, views []procstat.View) (err error) {
 	earlier := map[pidns.ActorPID]procstat.History{}
 	for _, h := range s.Histories {
 		earlier[h.Pid] = h
@@ -38,7 +38,7 @@ func (t *Tree) keepStarts(s *state) (err error) {
 		}
 	}
 	if len(histories) > 0 {
-		t.starts, err = procstat.Cover(t.config.Sandbox, histories)
+		t.starts, err = procstat.Cover(t.config.Sandbox, histories, views)
 	}
 	return err
 }

@@ -31,9 +31,8 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 	code := codeFiles{opener, map[fileref.ID]cputime.Object{}, map[fileref.ID]uint64{}}
 	for _, space := range s.Memory.Spaces {
 		p, past := procs[space.Pids[0]], saved[space.Pids[0]].Past
-		// A debugger may have breakpoints in those functions, and a filter may forbid the calls of their replacements.
-		// Those know tasks by their ids in the actor's pid namespace.
-		if past == nil || p.Threads[0].Status.Depth > 0 || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil || len(t.Filters) > 0 }) {
+		// A debugger may have breakpoints in those functions.
+		if past == nil || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil }) {
 			continue
 		}
 		lib, ok := code.clockReader(p, &space, len(unreaped[p.NSPid]) > 0)
@@ -43,7 +42,11 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) && !awaitsUsage(saved[p.NSPid]) {
 			continue
 		}
-		process := cputime.Process{Past: *past, Library: lib, Places: threadPlaces(saved[p.NSPid].Threads, space.Mappings), Unreaped: unreaped[p.NSPid]}
+		inner := func(id pidns.ActorPID) pidns.ActorPID { return pidns.ActorPID(s.Tasks.Nested.IDFor(p, id)) }
+		process := cputime.Process{
+			Past:    cputime.Past{Process: past.Process, Children: past.Children, Threads: renumbered(past.Threads, inner)},
+			Library: lib, Places: threadPlaces(saved[p.NSPid].Threads, space.Mappings, inner), Unreaped: renumbered(unreaped[p.NSPid], inner),
+		}
 		if reapsNoChild(saved[p.NSPid]) {
 			process.Unreaped = nil
 		}
@@ -51,6 +54,7 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 		for _, pid := range space.Pids {
 			process.Users.Threads, threads = append(process.Users.Threads, procs[pid].Threads...), append(threads, saved[pid].Threads...)
 		}
+		process.Filters = distinctFilters(threads)
 		process.Users.SignalStacks = func() ([]byte, error) { return signalStacks(ctx, threads, src.Space(space.Space)) }
 		// The program may have unmapped the table, or truncated the library. Its clocks then start afresh.
 		if err := cputime.Carry(p, process); err != nil && !errors.Is(err, unix.EIO) {
@@ -58,6 +62,27 @@ func carryUsage(ctx context.Context, s *state, procs map[pidns.ActorPID]*tracee.
 		}
 	}
 	return nil
+}
+
+// renumbered returns times by other ids.
+func renumbered(times map[pidns.ActorPID]cputime.Usage, to func(pidns.ActorPID) pidns.ActorPID) map[pidns.ActorPID]cputime.Usage {
+	byNew := make(map[pidns.ActorPID]cputime.Usage, len(times))
+	for id, u := range times {
+		byNew[to(id)] = u
+	}
+	return byNew
+}
+
+func distinctFilters(threads []*task.Thread) (programs [][]byte) {
+	seen := map[string]bool{}
+	for _, t := range threads {
+		for _, f := range t.Filters {
+			if !seen[string(f.Program)] {
+				programs, seen[string(f.Program)] = append(programs, f.Program), true
+			}
+		}
+	}
+	return programs
 }
 
 func awaitsUsage(p *task.Process) bool {
@@ -90,10 +115,10 @@ func unreapedUsage(parentsFirst []*task.Process) map[pidns.ActorPID]map[pidns.Ac
 	return byParent
 }
 
-func threadPlaces(threads []*task.Thread, mappings []memory.Mapping) (places []cputime.ThreadPlace) {
+func threadPlaces(threads []*task.Thread, mappings []memory.Mapping, inner func(pidns.ActorPID) pidns.ActorPID) (places []cputime.ThreadPlace) {
 	const usualStack = 8 << 20
 	for _, t := range threads {
-		place := cputime.ThreadPlace{Tid: t.Tid, Pointer: t.Regs.Fs_base, ClearTid: t.ClearTid}
+		place := cputime.ThreadPlace{Tid: inner(t.Tid), Pointer: t.Regs.Fs_base, ClearTid: t.ClearTid}
 		if i := sort.Search(len(mappings), func(i int) bool { return mappings[i].End > t.Regs.Rsp }); i < len(mappings) {
 			m := mappings[i]
 			if place.Stack = (page.Range{Start: m.Start, End: m.End}); m.Flags&memory.GrowsDown != 0 && i > 0 {

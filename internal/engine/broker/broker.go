@@ -52,6 +52,7 @@ func Filter() []bpf.Instruction {
 		unless(unix.SYS_SENDTO,
 			load(5), bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.SizeofSockaddrNetlink},
 			load(2), bpf.JumpIf{Cond: bpf.JumpLessThan, Val: linkRequestSize}, bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: addressRequestSize}),
+		unless(unix.SYS_UMOUNT2, load(1), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MNT_DETACH}),
 		// The kernel ignores the upper half of the flags if that is its magic number.
 		[]bpf.Instruction{
 			bpf.JumpIf{Val: unix.SYS_MOUNT, SkipFalse: 7},
@@ -64,7 +65,12 @@ func Filter() []bpf.Instruction {
 }
 
 // Wants reports whether a call that Filter has sent needs Serve. Any other may go on.
-func (b *Broker) Wants(c Call) bool { return c.Nr == unix.SYS_MOUNT || !b.shares(c.Caller, "net") }
+func (b *Broker) Wants(c Call) bool {
+	if c.Nr == unix.SYS_UMOUNT2 {
+		return !b.shares(c.Caller, "mnt")
+	}
+	return c.Nr == unix.SYS_MOUNT || !b.shares(c.Caller, "net")
+}
 
 // shares reports whether a thread has one of init's namespaces. Only its own calls can change that.
 func (b *Broker) shares(tid pidns.HostPID, name string) bool {
@@ -85,6 +91,10 @@ func (b *Broker) Serve(c Call, init *tracee.Process) error {
 	switch c.Nr {
 	case unix.SYS_MOUNT:
 		err = b.mount(caller, init)
+	case unix.SYS_UMOUNT2:
+		_ = caller.uncover() // The kernel reports what is wrong with the call.
+		caller.close()       // A descriptor would keep its mount busy.
+		return c.Continue()
 	case unix.SYS_SOCKET:
 		err = b.openNetlink(caller, init)
 	default:
@@ -162,4 +172,5 @@ func (c *caller) close() {
 	for _, fd := range c.opened {
 		unix.Close(fd)
 	}
+	c.opened = nil
 }

@@ -147,7 +147,9 @@ func (m *mounting) make(h *tracee.Process) error {
 		_, err := h.Call(unix.SYS_MOUNT, m.source, m.target, m.kind, m.Args[3], m.data)
 		return err
 	}
-	if m.kind != "tmpfs" {
+	if m.kind == "proc" {
+		return m.makeProc(h, mount)
+	} else if m.kind != "tmpfs" {
 		return devnum.Guard(mount)
 	}
 	return devnum.Draw(func() (uint64, error) {

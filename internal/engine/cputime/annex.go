@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/detour"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
@@ -112,6 +113,13 @@ func (a annex) complete(p *tracee.Process) error {
 
 func (a annex) wipeOnFork(p *tracee.Process) error {
 	return foreignIfRefused(p.Run(inject.NewCall(unix.SYS_MADVISE, a.at(selfAt), page.Size, unix.MADV_WIPEONFORK)))
+}
+
+// belongsTo reports whether the table was written for the process with that id, and has not come to it by a fork.
+func (a annex) belongsTo(p *tracee.Process, pid pidns.ActorPID) bool {
+	word := make([]byte, 8)
+	_, err := p.ReadAt(word, int64(a.at(selfAt)))
+	return err == nil && binary.LittleEndian.Uint64(word) == uint64(pid)
 }
 
 // letWrite allows the process to change its table, and reports whether it may.

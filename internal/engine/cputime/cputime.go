@@ -14,9 +14,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
+	"github.com/stet-run/stet/internal/engine/tracee/seccomp"
 )
 
 // Usage is processor time. User and System are at least what getrusage has reported.
@@ -42,7 +45,7 @@ type Past struct {
 	Threads           map[pidns.ActorPID]Usage
 }
 
-// A Process is what is known of a restored one.
+// A Process is what is known of a restored one. All its ids are those of its own pid namespace.
 type Process struct {
 	Past
 	Library Library
@@ -51,10 +54,16 @@ type Process struct {
 	Places []ThreadPlace
 	// Unreaped has the past of each child by its id, with that of all its descendants.
 	Unreaped map[pidns.ActorPID]Usage
+	// Filters are those of all its users.
+	Filters seccomp.Filters
 }
 
-// Carry has the clocks of a restored process go on from its past. Those of one that has no room for that start afresh.
+// Carry has the clocks of a restored process go on from its past. Those of one that has no room for that,
+// or whose filter ties their calls to its own code, start afresh.
 func Carry(p *tracee.Process, saved Process) error {
+	if saved.isPinned(p.Threads[0].Regs.Rip) {
+		return nil
+	}
 	if err := carry(p, saved); !errors.Is(err, errForeign) {
 		return err
 	}
@@ -78,11 +87,15 @@ func carry(p *tracee.Process, saved Process) error {
 	if err != nil {
 		return err
 	}
-	reaps := len(saved.Unreaped) > 0 && a.letWrite(p)
+	pid := pidns.ActorPID(p.OwnPid())
+	if p.Threads[0].Status.Depth > 0 && !a.belongsTo(p, pid) { // A fork has its parent's table, and in a new pid namespace may have its id too.
+		clear(old)
+	}
+	reaps := len(saved.Unreaped) > 0 && saved.mayProbeChildren() && a.letWrite(p)
 	if !reaps {
 		saved.Unreaped = nil
 	}
-	entries := saved.entries(p.NSPid, old)
+	entries := saved.entries(pid, old)
 	runs, starts := machineCode()
 	replacement := func(i int) uint64 { return a.at(starts[i]) }
 	readers := [3]uint64{replacement(clockGettimeIndex), replacement(getrusageWithGoneIndex), replacement(timesWithGoneIndex)}
@@ -94,9 +107,11 @@ func carry(p *tracee.Process, saved Process) error {
 	entries = entries[:min(len(entries), (selfAt-entriesAt)/entrySize-1)]
 	// A thread may be in the middle of the old table, so nothing of that is left behind the end.
 	table, _ := binary.Append(header, binary.LittleEndian, append(entries, make([]entry, max(len(old)-len(entries), 1))...)) // Their size is fixed.
-	contents := map[uint64][]byte{codeAt: []byte(mark), headerAt: table, selfAt: amd64.Words(uint64(p.NSPid))}
+	contents := map[uint64][]byte{codeAt: []byte(mark), headerAt: table, selfAt: amd64.Words(uint64(pid))}
 	for at, code := range runs {
-		contents[at] = a.relocate(code)
+		if contents[at] = a.relocate(code); !saved.passes(unix.SYS_GETTID, 0) {
+			contents[at] = withoutGettid(contents[at])
+		}
 	}
 	for at, data := range contents {
 		if _, err := p.WriteAt(data, int64(a.at(at))); err != nil {

@@ -85,6 +85,9 @@ func tmpfsCursor(d *description, fd int) *Cursor {
 // innerProcess matches the source path of a process's entry in a proc that a program has mounted.
 var innerProcess = regexp.MustCompile(`^/\.stet/\d+/\d+/`)
 
+// coveredStat matches the source path of a file that package procstat covers, in any proc.
+var coveredStat = regexp.MustCompile(`^/(proc|\.stet/\d+)/\d+/stat$`)
+
 // ofAny reports whether such a path is in the directory of one of the processes for which pids has true.
 func (r *Restorer) ofAny(path string, pids map[pidns.ActorPID]bool) bool {
 	namespaces, shown := r.opener.Namespaces, r.opener.Mounts.PidsOf(path)

@@ -188,11 +188,14 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 // OpenEnding opens the entries in /proc of processes that are about to become zombies, whose own many cannot be opened.
 func (r *Restorer) OpenEnding(pids map[pidns.ActorPID]bool) error {
 	return r.createFiles(func(d *Desc) bool {
-		if path := string(r.opener.File(d.File).Path); innerProcess.MatchString(path) { // It is no harm to those of the others.
+		path := string(r.opener.File(d.File).Path)
+		if coveredStat.MatchString(path) { // Its cover is yet to come.
+			return false
+		} else if innerProcess.MatchString(path) { // It is no harm to those of the others.
 			return !mountList.MatchString(path) || r.ofAny(path, pids)
 		}
-		pid, entry := r.opener.File(d.File).Process()
-		return pids[pid] && entry != "/stat" // That one is yet to be covered.
+		pid, _ := r.opener.File(d.File).Process()
+		return pids[pid]
 	})
 }
 
@@ -214,7 +217,7 @@ func (r *Restorer) openFiles(descs []int, flags int) error {
 	for i, desc := range descs {
 		d := &r.state.Descs[desc]
 		requests[i] = fileref.Request{ID: d.File, Flags: d.Flags | flags, Distinct: true}
-		if _, entry := r.opener.File(d.File).Process(); entry == "/stat" {
+		if coveredStat.MatchString(string(r.opener.File(d.File).Path)) {
 			requests[i].Flags &^= unix.O_ACCMODE // It takes no writes, and its cover is read-only.
 		}
 		if d.Kind == KindPipe {

@@ -138,9 +138,11 @@ func (t *Table) addTree(top mount, in nest.ID) {
 			t.refuse("the mount at %q, which is of or on an entry of /proc for a process or a setting", s.fromTop)
 		}
 		for _, child := range t.childrenOf(m) {
-			if at := t.path(m.root, child.point); !t.showsStart(child) {
+			if at := t.path(m.root, child.point); !t.isCover(child) {
 				child, origin := t.implied(s.origin, child)
 				add(child, s, origin, at)
+			} else if len(t.childrenOf(child)) > 0 {
+				t.refuse("the mount at %q, which is of or on an entry of /proc for a process or a setting", s.fromTop+at)
 			}
 		}
 	}
@@ -186,9 +188,6 @@ func (t *Table) dependsOnViewer(s *sighting, path string) bool {
 	return ofViewer.MatchString(entry)
 }
 
-// showsStart reports whether m is a copy of one of package procstat's, which are left out.
-func (t *Table) showsStart(m mount) bool { return t.magic(m.super) == unix.FUSE_SUPER_MAGIC }
-
 func (t *Table) findSource(s *sighting) {
 	own := t.ownMounts()
 	switch {
@@ -223,14 +222,14 @@ func (t *Table) find(vfsmount uint64) *sighting {
 		if t.survey.Below(&t.Reader, t.Field("mnt_namespace", m.namespace, "user_ns")) {
 			t.addNamespace(m.namespace)
 		}
-	case !t.showsStart(m) && (t.madeWithin(m.super) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil):
+	case !t.isCover(m) && (t.madeWithin(m.super) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil || t.showsBootID(m)):
 		top := m
 		for top.parent != top.address && t.Err == nil {
 			top = t.mountAt(top.parent)
 		}
 		t.addTree(top, 0)
 	}
-	if t.showsStart(m) {
+	if t.isCover(m) {
 		return t.seen[m.parent]
 	}
 	return t.seen[m.address]
@@ -286,7 +285,7 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 	if err := t.errLocked(); err != nil {
 		return at, err
 	}
-	if m := t.mountAt(t.Container("mount", "mnt", vfsmount)); t.showsStart(m) {
+	if m := t.mountAt(t.Container("mount", "mnt", vfsmount)); t.isCover(m) {
 		dentry = m.point
 	}
 	path := t.path(s.root, dentry)

@@ -44,6 +44,20 @@ func TestOnlyAWorkerThatAllowsSandboxesRestoresOne(t *testing.T) {
 	a.Start("sh", "-c", "! unshare -U true").Succeed()
 }
 
+func TestStartTimesInASandboxOutlastARestartOfTheWorker(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.Start(inBubblewrap(`while read -r _; do cut -d " " -f 1,4-6,22 /proc/$$/stat; done`)...)
+	out.Send("\n")
+	out.Expect("\n")
+	first := out.String()
+	for i, step := range []func(){a.Move, func() { a.Detach(); a.Attach() }, a.Move} {
+		step()
+		out.Send("\n")
+		out.ExpectCount(first, i+2)
+	}
+}
+
 func TestAPauseReadsNoLargeFileOfATmpfsThatIsAtRest(t *testing.T) {
 	t.Parallel()
 	a := newActor(t)

@@ -46,6 +46,10 @@ func TestMounts(t *testing.T) {
 		"crowded")
 }
 
+func TestProcs(t *testing.T) {
+	run(t, "procs", "own", "copied", "unmounted", "nested", "masked", "held")
+}
+
 func TestNetwork(t *testing.T) { run(t, "network", "sockets", "unavailable") }
 
 func TestLandlock(t *testing.T) {

@@ -7,6 +7,8 @@
 package nest
 
 import (
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -148,6 +150,16 @@ func (s *State) Chain(id ID) []ID {
 		return nil
 	}
 	return append(s.Chain(s.Get(id).Parent), id)
+}
+
+// IDIn returns the id that a task has in a pid namespace, or 0 if it has none there.
+func (s *State) IDIn(namespace ID, id pidns.ActorPID) int32 {
+	if namespace == 0 {
+		return int32(id)
+	} else if i := slices.Index(s.Chain(s.Pids[id].In), namespace); i >= 0 {
+		return s.Pids[id].IDs[i]
+	}
+	return 0
 }
 
 // IDFor returns what a process knows a task, group or session by, or 0 if it cannot see that. s may be nil.

@@ -2,7 +2,7 @@
 //
 // Programs tell a process from a later one with its pid by the start time in /proc/PID/stat, and
 // the kernel cannot be made to show an earlier one. So a restore mounts a file over each such file,
-// and the worker serves it through FUSE: the kernel's own line, with the old start in it and the
+// also in sandboxes, and the worker serves it through FUSE: the kernel's own line, with the old start in it and the
 // processor time of earlier hosts added.
 // The kernel removes that mount with the process. See journal/what-programs-read-of-themselves.md.
 package procstat
@@ -27,10 +27,16 @@ const Device = "/dev/fuse"
 // there is to know of it, so that a worker which has restarted can serve the files of the last.
 type node uint64
 
-const pidBits = 22
+// A node has a pid, a start time, and how many pid namespaces lie between the actor's and the one whose ids it shows.
+const pidBits, startBits = 22, 38
 
 func (n node) pid() pidns.ActorPID { return pidns.ActorPID(n & (1<<pidBits - 1)) }
-func (n node) start() uint64       { return uint64(n >> pidBits) }
+func (n node) start() uint64       { return uint64(n.own() >> pidBits) }
+func (n node) depth() int          { return int(n >> (pidBits + startBits)) }
+
+// own returns the node of the same process in the actor's own proc, and at returns that for a depth.
+func (n node) own() node         { return n & (1<<(pidBits+startBits) - 1) }
+func (n node) at(depth int) node { return n | node(depth)<<(pidBits+startBits) }
 
 // Start returns the start time that the actor sees for its process pid, in ticks. own is the one that the caller sees.
 func Start(sb *sandbox.Sandbox, pid pidns.ActorPID, own uint64) uint64 {
@@ -53,9 +59,19 @@ func Abandoned(link string, st *unix.Stat_t) (path string, ok bool) {
 	return fmt.Sprintf("/proc/%d/stat", node(st.Ino).pid()), true
 }
 
+// A View is a proc in a sandbox.
+type View struct {
+	// Depth counts the pid namespaces from the actor's to the one that it shows.
+	Depth int
+	// Pid returns its id for a process, or 0 if it has none.
+	Pid func(pidns.ActorPID) int32
+	// Cover mounts files of the actor's own namespace on its entries.
+	Cover func(sources map[string]string) error
+}
+
 // Cover makes the stopped processes of a restore show their histories, which have each reaper before its children.
 // Something that outlives the caller must hold the server's connection.
-func Cover(sb *sandbox.Sandbox, histories []History) (s *Server, err error) {
+func Cover(sb *sandbox.Sandbox, histories []History, views []View) (s *Server, err error) {
 	conn, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", Device, err)
@@ -74,10 +90,21 @@ func Cover(sb *sandbox.Sandbox, histories []History) (s *Server, err error) {
 		if s, err = serve(conn, sb.HostID(), withChildren(histories)); err != nil {
 			return err
 		}
+		source := func(n node) string { return beside + "/" + strconv.FormatUint(uint64(n), 10) }
 		for _, h := range histories {
-			pid, name := h.Pid, strconv.FormatUint(uint64(h.node()), 10)
-			if err := unix.Mount(beside+"/"+name, fmt.Sprintf("/proc/%d/stat", pid), "", unix.MS_BIND, ""); err != nil {
-				return fmt.Errorf("cover the stat file of pid %d: %w", pid, err)
+			if err := unix.Mount(source(h.node()), fmt.Sprintf("/proc/%d/stat", h.Pid), "", unix.MS_BIND, ""); err != nil {
+				return fmt.Errorf("cover the stat file of pid %d: %w", h.Pid, err)
+			}
+		}
+		for _, v := range views {
+			sources := map[string]string{}
+			for _, h := range histories {
+				if pid := v.Pid(h.Pid); pid != 0 {
+					sources[fmt.Sprintf("/%d/stat", pid)] = source(h.node().at(v.Depth))
+				}
+			}
+			if err := v.Cover(sources); err != nil {
+				return err
 			}
 		}
 		return nil

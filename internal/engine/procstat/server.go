@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -137,7 +138,7 @@ func (s *Server) attributes(n node) []byte {
 	if n == rootNode {
 		mode = unix.S_IFDIR | 0o500
 	}
-	h := s.served[n] // Its ticks stand in for the blocks and the three times, and its reaper for the first's nanoseconds.
+	h := s.served[n.own()] // Its ticks stand in for the blocks and the three times, and its reaper for the first's nanoseconds.
 	return words(uint64(n), 0, h.Used[0], h.Used[1], h.Used[2], h.Used[3], uint64(h.Reaper), mode<<32, 1|owner<<32, owner, 1024)
 }
 
@@ -161,14 +162,51 @@ func (s *Server) line(n node, uid uint32) []byte {
 	name := bytes.LastIndexByte(line[:size], ')') + len(") ")
 	fields := bytes.Fields(line[name:size])
 	fields[start-first] = strconv.AppendUint(nil, n.start(), 10)
-	for i, earlier := range s.served[n].Used.without(s.children[n.pid()]) {
+	for i, earlier := range s.served[n.own()].Used.without(s.children[n.pid()]) {
 		here, _ := strconv.ParseUint(string(fields[times+i-first]), 10, 64) // The kernel wrote it.
 		fields[times+i-first] = strconv.AppendUint(nil, earlier+here, 10)
+	}
+	if n.depth() > 0 {
+		s.renumber(fields, n)
 	}
 	if uid != st.Uid { // The kernel shows another user no addresses.
 		for _, i := range []int{26, 27, 28, 29, 30, 35, 45, 46, 47, 48, 49, 50, 51, 52} {
 			fields[i-first] = []byte("0")
 		}
 	}
-	return slices.Concat(line[:name], bytes.Join(fields, []byte(" ")), []byte("\n"))
+	pid := bytes.IndexByte(line, ' ')
+	return slices.Concat(s.idAt(line[:pid], "NStgid", n.depth()), line[pid:name], bytes.Join(fields, []byte(" ")), []byte("\n"))
+}
+
+// renumber gives the fields after the name the ids of the node's pid namespace.
+func (s *Server) renumber(fields [][]byte, n node) {
+	const parent, group, session, foreground = 1, 2, 3, 5
+	pid := strconv.AppendInt(nil, int64(n.pid()), 10)
+	ownGroup := s.idAt(pid, "NSpgid", n.depth())
+	switch {
+	case bytes.Equal(fields[foreground], fields[group]) && fields[group][0] != '0':
+		fields[foreground] = ownGroup
+	case fields[foreground][0] != '-':
+		fields[foreground] = s.idAt(fields[foreground], "NStgid", n.depth())
+	}
+	fields[parent], fields[group], fields[session] = s.idAt(fields[parent], "NStgid", n.depth()), ownGroup, s.idAt(pid, "NSsid", n.depth())
+}
+
+// idAt returns the id at a depth from a list in the status of the process with the actor's pid, or "0". At depth 0 it returns pid.
+func (s *Server) idAt(pid []byte, list string, depth int) []byte {
+	if depth == 0 {
+		return pid
+	}
+	var status []byte
+	if fd, err := unix.Openat(s.proc, string(pid)+"/status", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		file := os.NewFile(uintptr(fd), "status")
+		status, _ = io.ReadAll(file) // A process that has gone has no ids.
+		file.Close()
+	}
+	_, rest, _ := bytes.Cut(status, []byte("\n"+list+":"))
+	rest, _, _ = bytes.Cut(rest, []byte("\n"))
+	if ids := bytes.Fields(rest); depth < len(ids) {
+		return ids[depth]
+	}
+	return []byte("0")
 }

@@ -23,6 +23,9 @@ func bootID(actor string) string {
 // BootID returns the actor's boot id, or "" if the release before started the sandbox.
 func (s *Sandbox) BootID() string { return s.state.BootID }
 
+// CoversBootID reports whether the actor's /proc shows that boot id.
+func (s *Sandbox) CoversBootID() bool { return s.state.BootID != "" && s.state.RunDir != "" }
+
 // AnnounceBoot writes the boot id again, which those who watch its file hear of.
 func (s *Sandbox) AnnounceBoot() error {
 	if err := s.state.writeBootID(); !errors.Is(err, syscall.EWOULDBLOCK) { // The holder of a lease hears of it by a signal.
