@@ -9,28 +9,26 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
-// The kernel holds RLIMIT_CPU against a clock that a restore starts at zero. A lower limit would
-// show, and pass to children. So the worker sends the signals that the kernel would have, with the time used before.
+// The kernel holds RLIMIT_CPU against a clock that a restore starts at zero. A lower limit would show, and pass to children.
+// So the worker kills a process as the kernel would have at its hard limit, with the time used before. No process can raise that limit.
+// A soft limit may be set anew for each job, from a clock that lacks the past, and nothing shows that if its value is the same.
+// So that one counts from the last restore: it comes late, and never early.
 
 // noProcessorLimit stands for any that no process will reach.
 const noProcessorLimit = 1 << 32 * time.Second
 
-// A processorLimit is the one that a process had at its last restore, and the time that counted against it then.
+// A processorLimit is the hard limit that a process had at its last restore, and the time that counted against it then.
+// That time does not count against another, which the process may have worked out from a clock that lacks it.
 type processorLimit struct {
-	Pid              pidns.ActorPID
-	Start            uint64
-	Past, Soft, Hard time.Duration
-}
-
-// stands reports whether a process that has used own since, and now has these limits, has set no other. It may have
-// worked that out from a clock that lacks the past. The kernel moves the soft limit on with each warning that it gives.
-func (l *processorLimit) stands(soft, hard, own time.Duration) bool {
-	return hard == l.Hard && (soft == l.Soft || soft > l.Soft && soft <= own+2*time.Second)
+	Pid        pidns.ActorPID
+	Start      uint64
+	Past, Hard time.Duration
 }
 
 // A processorWatch holds a process to its limit. It knows it by the host's id and start time.
@@ -38,7 +36,6 @@ type processorWatch struct {
 	processorLimit
 	HostPid   pidns.HostPID
 	HostStart int
-	warnAt    time.Duration
 }
 
 // watchProcessorLimits does so for the restored processes that have such a limit.
@@ -49,12 +46,12 @@ func (t *Tree) watchProcessorLimits(s *state, procs map[pidns.ActorPID]*tracee.P
 	}
 	var watches []processorWatch
 	for _, p := range s.Tasks.Processes {
-		if p.Past == nil || len(p.Threads) == 0 || len(p.Limits) == 0 || p.Limits[unix.RLIMIT_CPU].Cur == unix.RLIM_INFINITY {
+		if p.Past == nil || len(p.Threads) == 0 || len(p.Limits) == 0 || p.Limits[unix.RLIMIT_CPU].Max == unix.RLIM_INFINITY {
 			continue
 		}
 		l, pid := processorLimit{Pid: p.Pid, Start: p.Start, Past: p.Past.Process.Total}, procs[p.Pid].Tgid
-		l.Soft, l.Hard = readProcessorLimit(pid)
-		if old := earlier[p.Pid]; old.Start == p.Start && old.stands(l.Soft, l.Hard, l.Past) {
+		l.Hard = readProcessorLimit(pid)
+		if old := earlier[p.Pid]; old.Start == p.Start && old.Hard == l.Hard {
 			l.Past += old.Past
 		}
 		if stat, err := hostproc.ReadStat(pid); err == nil {
@@ -79,7 +76,7 @@ func (t *Tree) resumeProcessorLimits() error {
 
 func (t *Tree) beginWatches(watches []processorWatch) {
 	for _, w := range watches {
-		t.limited, w.warnAt = append(t.limited, w.processorLimit), w.Soft
+		t.limited = append(t.limited, w.processorLimit)
 		go t.watchProcessorLimit(w)
 	}
 }
@@ -100,32 +97,17 @@ func (t *Tree) watchProcessorLimit(w processorWatch) {
 	}
 }
 
-// enforce warns the process each second from its soft limit on, and kills it at the hard one. It returns the processor time until the next of those.
-// The watch ends if the process sets other limits.
+// enforce kills the process at its limit, or returns the processor time until then. The watch ends if the process sets another.
 func (w *processorWatch) enforce() (left time.Duration, watched bool) {
-	const schedulerTime = 2
 	var clock unix.Timespec
-	soft, hard := readProcessorLimit(w.HostPid)
-	if unix.ClockGettime(^int32(w.HostPid)<<3|schedulerTime, &clock) != nil {
+	if unix.ClockGettime(cputime.ClockOf(int32(w.HostPid)), &clock) != nil || readProcessorLimit(w.HostPid) != w.Hard || !w.lives() {
 		return 0, false
 	}
-	own := time.Duration(clock.Nano())
-	if !w.lives() || !w.stands(soft, hard, own) {
-		return 0, false
-	}
-	if soft > w.Soft { // The kernel gives the warnings now.
-		w.Soft, w.warnAt = soft, noProcessorLimit
-	}
-	used := w.Past + own
-	if used >= hard {
+	left = w.Hard - w.Past - time.Duration(clock.Nano())
+	if left <= 0 {
 		_ = w.HostPid.Signal(unix.SIGKILL, w.lives) // It may have ended.
-		return 0, false
 	}
-	if used >= w.warnAt {
-		_ = w.HostPid.Signal(unix.SIGXCPU, w.lives)
-		w.warnAt = used.Truncate(time.Second) + time.Second
-	}
-	return min(w.warnAt, hard) - used, true
+	return left, left > 0
 }
 
 func (w *processorWatch) lives() bool {
@@ -133,14 +115,11 @@ func (w *processorWatch) lives() bool {
 	return err == nil && stat.Start == w.HostStart
 }
 
-// readProcessorLimit reads /proc, because prlimit needs a capability that a worker may lack.
-func readProcessorLimit(pid pidns.HostPID) (soft, hard time.Duration) {
+// readProcessorLimit returns the hard one. It reads /proc, because prlimit needs a capability that a worker may lack.
+func readProcessorLimit(pid pidns.HostPID) time.Duration {
 	limits, _ := hostproc.ReadLimits(pid)
 	if len(limits) == 0 { // It has ended.
-		return noProcessorLimit, noProcessorLimit
+		return noProcessorLimit
 	}
-	span := func(seconds uint64) time.Duration {
-		return time.Duration(min(seconds, uint64(noProcessorLimit/time.Second))) * time.Second
-	}
-	return span(limits[unix.RLIMIT_CPU].Cur), span(limits[unix.RLIMIT_CPU].Max)
+	return time.Duration(min(limits[unix.RLIMIT_CPU].Max, uint64(noProcessorLimit/time.Second))) * time.Second
 }

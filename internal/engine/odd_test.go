@@ -87,5 +87,5 @@ func TestANewLimitOnProcessorTimeCountsFromTheLastRestore(t *testing.T) {
 
 func TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee(t *testing.T) {
 	needKernel(t)
-	runStories(t, "testdata/quirks.c", "later_limit")
+	runStories(t, "testdata/quirks.c", "later_limit", "same_limit")
 }

@@ -39,4 +39,17 @@ The known test became `TestANewLimitOnProcessorTimeCountsFromTheLastRestore`, an
 The last one fixed the case. But a signal ends that wait with `EINTR`: in another model's test, a Python job runner with a handler for `SIGCHLD` got that from 25 of 1,000 calls. A call that the kernel then refused also ended the watch.
 That hits an ordinary program, where the early signal takes a clock that starts afresh and the very same limit.
 
-**Open:** `same-cpu-limit-kills-early.sh`, and `TestKnownANewLimitOnProcessorTimeComesLate` for any other value.
+## Never early
+
+| Option | Outcome |
+|---|---|
+| Remove the watch | No limit would be early, but `ulimit -t` would start afresh at every restore again |
+| **Watch only the hard limit** | Built |
+
+No process can raise its hard limit, so no job runner can renew that one, and on a host that never stopped the process would have died by then too. The soft limit is left to the kernel, and counts from the last restore. The worker sends no `SIGXCPU` any more, which removed the rule that told the kernel's own moves of the soft limit from a program's.
+
+**Cost.** A warning from a soft limit comes late by the time before the restore, and perhaps not before the hard limit. `processor_limit` therefore no longer expects one.
+
+**Test.** The story `same_limit` of `TestALimitOnProcessorTimeCountsNoTimeThatItsProgramCouldNotSee`.
+
+**Open:** `TestKnownANewLimitOnProcessorTimeComesLate`.

@@ -86,21 +86,16 @@ static void annex(void) {
 	checkpoint();
 }
 
-static atomic_int warnings;
-static void warn(int unused) { warnings++; }
-
-// The child computes for a while, and is restored twice. It gets a warning after 2 s in all, and ends after 3 s.
+// The child computes for a while, and is restored twice. It ends after 3 s in all.
 static void processor_limit(void) {
 	pid_t child = fork();
 	if (!child) {
-		CHECK(signal(SIGXCPU, warn) != SIG_ERR && setrlimit(RLIMIT_CPU, &(struct rlimit){2, 3}) == 0);
+		CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){3, 3}) == 0);
 		for (int i = 1; i <= 2; i++) {
 			while (clock() < i * 0.7 * CLOCKS_PER_SEC) {}
 			checkpoint();
 		}
-		CHECK(!warnings);
 		while (clock() < 2.5 * CLOCKS_PER_SEC) {}
-		while (!warnings) usleep(100000);
 		CHECK(write(ends[1], "", 1) == 1);
 		while (clock() < 3.5 * CLOCKS_PER_SEC) {}
 		for (;;) pause();
@@ -135,6 +130,22 @@ static void later_limit(void) {
 	for (int i = 0; i < 2; i++) checkpoint();
 }
 
+static atomic_int warnings;
+static void warn(int unused) { warnings++; }
+
+// It gives each job 2 s from its clock, which after a restore is the same limit again. Only the third job takes that long.
+static void same_limit(void) {
+	CHECK(signal(SIGXCPU, warn) != SIG_ERR);
+	for (int job = 0; job < 2; job++) {
+		if (job) checkpoint();
+		double began = own_time();
+		CHECK(setrlimit(RLIMIT_CPU, &(struct rlimit){(rlim_t)began + 2, RLIM_INFINITY}) == 0);
+		while (own_time() < began + 1.4) {}
+		CHECK(!warnings);
+	}
+	while (!warnings) CHECK(own_time() < 3);
+}
+
 // A limit that is set after a restore counts from that restore, and still ends the process.
 static void new_limit(void) {
 	int status;
@@ -152,6 +163,6 @@ static void new_limit(void) {
 int main(int argc, char **argv) {
 	CHECK(pipe(ends) == 0);
 #define STORY(name) if (!strcmp(argv[1], #name)) return name(), 0;
-	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(new_limit) STORY(lasting_limit)
+	STORY(exit_signal) STORY(base) STORY(selector) STORY(full_queue) STORY(cramped_vfork) STORY(annex) STORY(processor_limit) STORY(later_limit) STORY(new_limit) STORY(same_limit) STORY(lasting_limit)
 	return 1;
 }
