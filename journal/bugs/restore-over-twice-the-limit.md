@@ -46,3 +46,14 @@ Choosing the buffers by their mappings' sizes was out by two pages, so it goes b
 
 **Never to guess** was then tried. A Python parent of 128 MiB, under a limit of 256, kept replacing the oldest of 24 children. One of three requested checkpoints failed with "a family of forks has changed while it was weighed". With the guess all three passed.
 That family fits, and is far commoner than one that does not, so the change was undone.
+
+## No guess any more
+
+| Option | Verdict |
+|---|---|
+| After a miss, weigh inside the pause | Only reasoned about: it would add the 32 to 930 ms above to the pauses of an ordinary pool |
+| **After a miss, read only the frames inside the pause** | Built. They are 8 bytes a page, and the plan is made from them afterwards |
+
+Pauses go on reading them until a cut needs no weighing. So a pool that keeps changing is paused once more at first, as before, and is then weighed as each pause found it.
+
+**Tests.** `TestAFamilyThatKeepsEndingIsWeighedAsItsPauseFoundIt` replaces the known test, and its family really begins again after each pause. `TestAPoolThatKeepsChangingIsSaved` guards the ordinary case.

@@ -108,6 +108,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		c.compareFilePages,
 		c.lend,
 		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
+		c.readFrames,
 	)
 	c.long = t.isLong(c.estimate(c.inPause.Load()))
 	if obstacle.In(err, obstacle.LongPause, obstacle.GrowingPause) {

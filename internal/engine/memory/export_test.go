@@ -59,13 +59,6 @@ func AfterListing(t *testing.T, f func()) {
 // BeforeWeighing has a test that is not parallel run f between a pause and the trial of its family's restore.
 func BeforeWeighing(t *testing.T, f func()) {
 	old := beforeWeighing
-	beforeWeighing = func(*frameSource) { f() }
-	t.Cleanup(func() { beforeWeighing = old })
-}
-
-// AsIfPagesHadGoneBefore has each trial of a test that is not parallel run as after one that has missed pages.
-func AsIfPagesHadGoneBefore(t *testing.T) {
-	old := beforeWeighing
-	beforeWeighing = func(f *frameSource) { old(f); f.goneAreShared = true }
+	beforeWeighing = f
 	t.Cleanup(func() { beforeWeighing = old })
 }

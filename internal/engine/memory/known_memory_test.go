@@ -3,7 +3,6 @@
 package memory_test
 
 import (
-	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -64,15 +63,4 @@ func TestKnownAClockReadingThatThePreviousReleaseSavedMixesTwoHosts(t *testing.T
 	a.Failover()
 	out.Send("\n\n")
 	out.Succeed()
-}
-
-func TestKnownAFamilyThatKeepsEndingPassesUnweighed(t *testing.T) {
-	a, out := startWasteful(t, 272<<20, "mixes", "32", "60000")
-	memory.BeforeWeighing(t, sync.OnceFunc(func() {
-		out.Send("-1\n")
-		out.Expect("right\nsmall\n")
-	}))
-	memory.AsIfPagesHadGoneBefore(t)
-	a.Cut()
-	a.Failover()
 }

@@ -185,6 +185,32 @@ func TestAFamilyThatEndsJustAfterThePauseLeavesACutThatFits(t *testing.T) {
 	expectNoKills(t, a)
 }
 
+func TestAFamilyThatKeepsEndingIsWeighedAsItsPauseFoundIt(t *testing.T) {
+	a, out := startWasteful(t, 272<<20, "mixes", "32", "60000")
+	families := 1
+	memory.BeforeWeighing(t, func() {
+		families++
+		out.Send("-2\n")
+		out.ExpectCount("ready\n", families)
+	})
+	if _, err := a.TryCut(engine.CutOptions{}, true); err == nil || !strings.Contains(err.Error(), "over twice the memory limit") {
+		t.Fatalf("the cut gives %v", err)
+	}
+}
+
+func TestAPoolThatKeepsChangingIsSaved(t *testing.T) {
+	a, out := startWasteful(t, 128<<20, "pool")
+	families := 1
+	memory.BeforeWeighing(t, func() {
+		families++
+		out.Send("-2\n")
+		out.ExpectCount("ready\n", families)
+	})
+	a.Cut()
+	a.Failover()
+	expectNoKills(t, a)
+}
+
 func TestForksThatShareManyTimesTheLimitAreSaved(t *testing.T) {
 	t.Parallel()
 	a, _ := startWasteful(t, 128<<20, "pool")

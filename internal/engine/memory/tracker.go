@@ -90,8 +90,9 @@ type Tracker struct {
 	// room is from the pause of the last cut, and fits the last shape that TryRebuild has passed.
 	room cgroup.Resident
 	fits uint64
-	// fleeting says that pages had gone by the time of the last TryRebuild.
-	fleeting bool
+	// fleeting says that the family changes too soon after a pause to be weighed then. Each pause then reads pausedFrames, until a cut needs no weighing.
+	fleeting     bool
+	pausedFrames map[string]frameRuns
 
 	attempts
 }

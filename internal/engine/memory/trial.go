@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"sort"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/memory/cow"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -20,8 +22,8 @@ import (
 
 // TryRebuild refuses the cut that has just been finished if its restore would not fit. It may change the order of lineage.
 func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Lineage) error {
-	frames := &frameSource{spaces: map[string]*space{}, goneAreShared: t.fleeting}
-	defer func() { t.fleeting = frames.changed.Load() }()
+	frames := &frameSource{spaces: map[string]*space{}, paused: t.pausedFrames}
+	t.fleeting, t.pausedFrames = false, nil
 	for _, s := range t.spaces {
 		frames.spaces[s.name] = s
 	}
@@ -35,20 +37,20 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Line
 	if err != nil || shape == t.fits {
 		return err
 	}
-	beforeWeighing(frames)
+	t.fleeting = frames.paused != nil
+	beforeWeighing()
 	trial := *state
 	trial.Spaces = append([]AddressSpace(nil), state.Spaces...)
 	b, err := t.planWithin(ctx, limit, &trial, Site{Source: frames}, lineage, nil)
 	if err != nil {
 		return err
 	}
-	switch known := frames.goneAreShared || !frames.changed.Load(); {
-	case known && b.waste < cow.WorthArranging || unshared-b.spared <= most:
-		if !frames.goneAreShared || !frames.changed.Load() {
-			t.fits = shape
-		}
+	switch changed := frames.changed.Load(); {
+	case !changed && b.waste < cow.WorthArranging || unshared-b.spared <= most:
+		t.fits = shape
 		return nil
-	case frames.changed.Load():
+	case changed:
+		t.fleeting = true
 		return fmt.Errorf("a family of forks has changed while it was weighed: %w", obstacle.Busy)
 	default:
 		return tracee.Unsupported("forks whose pages cannot be shared again: a restore would take over twice the memory limit")
@@ -56,7 +58,7 @@ func (t *Tracker) TryRebuild(ctx context.Context, state *State, lineage cow.Line
 }
 
 // beforeWeighing is for tests.
-var beforeWeighing = func(*frameSource) {}
+var beforeWeighing = func() {}
 
 // unsharedSize returns the bytes of private pages, counted once for each address space that has them.
 func unsharedSize(state *State, src page.Source) (size uint64) {
@@ -101,21 +103,68 @@ func shapeOf(state *State, forks []cow.Fork) uint64 {
 // of its page frame, so two are equal if they are shared.
 type frameSource struct {
 	spaces  map[string]*space
-	changed atomic.Bool   // A page had gone.
-	gone    atomic.Uint64 // Numbers those.
-	// goneAreShared makes such pages equal. Otherwise each is its own, and a pool of short tasks would never be saved.
-	goneAreShared bool
+	changed atomic.Bool   // A page has gone since the pause.
+	gone    atomic.Uint64 // Numbers the pages without a frame, each of which counts as unshared.
+	// paused has the frames of each space as its pause found them, or is nil.
+	paused map[string]frameRuns
+}
+
+// frameRuns are the entries of a pagemap for some ranges.
+type frameRuns struct {
+	ranges  page.Ranges
+	entries [][]byte
+}
+
+// readFrames keeps the frames of a family that has changed before it could be weighed. Otherwise a pool of short tasks would never be saved.
+func (c *Pending) readFrames() error {
+	t := c.tracker
+	if t.pausedFrames = nil; !t.fleeting {
+		return nil
+	}
+	all := make([]frameRuns, len(c.parts))
+	err := parallel.All(len(all), func(i int) error {
+		all[i].ranges = c.parts[i].data
+		for _, r := range all[i].ranges {
+			entries := make([]byte, r.Len()/page.Size*entrySize)
+			readEntries(c.parts[i].pagemap, entries, r.Start)
+			all[i].entries = append(all[i].entries, entries)
+		}
+		return nil
+	})
+	t.pausedFrames = map[string]frameRuns{}
+	for i, pt := range c.parts {
+		t.pausedFrames[pt.name] = all[i]
+	}
+	return err
+}
+
+// readEntries fills entries with those of the pages from addr on. A process that has ended has no pages.
+func readEntries(pagemap int, entries []byte, addr uint64) {
+	n, _ := unix.Pread(pagemap, entries, int64(addr/page.Size*entrySize))
+	clear(entries[max(n, 0):])
+}
+
+// read is like readEntries for pages of one of the ranges.
+func (f frameRuns) read(entries []byte, addr uint64) {
+	clear(entries)
+	if i := sort.Search(len(f.ranges), func(i int) bool { return f.ranges[i].End > addr }); i < len(f.ranges) && f.ranges[i].Start <= addr {
+		copy(entries, f.entries[i][(addr-f.ranges[i].Start)/page.Size*entrySize:])
+	}
 }
 
 func (f *frameSource) Space(name string) page.Space {
-	return frameSpace{source: f, saved: f.spaces[name].saved, pagemap: f.spaces[name].pagemap}
+	s := frameSpace{source: f, saved: f.spaces[name].saved, read: f.paused[name].read}
+	if f.paused == nil {
+		s.read = func(entries []byte, addr uint64) { readEntries(f.spaces[name].pagemap, entries, addr) }
+	}
+	return s
 }
 
 type frameSpace struct {
 	page.Space // A plan makes no call of Read.
 	source     *frameSource
 	saved      page.Ranges
-	pagemap    int
+	read       func(entries []byte, addr uint64)
 }
 
 func (s frameSpace) Present() page.Ranges { return s.saved }
@@ -128,13 +177,11 @@ func (s frameSpace) Load(ctx context.Context, want page.Ranges, put func([]byte,
 	for _, r := range s.saved.Intersect(want) {
 		for addr := r.Start; addr < r.End && ctx.Err() == nil; {
 			batch := entries[:entrySize*min(atOnce, (r.End-addr)/page.Size)]
-			n, _ := unix.Pread(s.pagemap, batch, int64(addr/page.Size*entrySize)) // A process that has ended has no pages.
-			for clear(batch[max(n, 0):]); len(batch) > 0; batch, addr = batch[entrySize:], addr+page.Size {
+			for s.read(batch, addr); len(batch) > 0; batch, addr = batch[entrySize:], addr+page.Size {
 				entry := binary.LittleEndian.Uint64(batch) & (presentOrSwapped | entryFrame)
 				if entry&presentOrSwapped == 0 {
-					if s.source.changed.Store(true); !s.source.goneAreShared {
-						entry = s.source.gone.Add(1)
-					}
+					entry = s.source.gone.Add(1)
+					s.source.changed.Store(s.source.paused == nil)
 				}
 				binary.LittleEndian.PutUint64(content, entry)
 				if err := put(content, addr); err != nil {

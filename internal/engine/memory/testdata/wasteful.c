@@ -1,5 +1,5 @@
 // wasteful WHAT leaves pages that forks share in a way which is hard to repeat. Then, for each line, it fills that many more MiB.
-// For a 0 it gives up all its memory and children, and for a -1 its children first check their buffers.
+// For a 0 it gives up all its memory and children, and for a -1 its children first check their buffers. For a -2 it begins again.
 enum { SIZE = 32 << 20 };
 
 static char *filled(size_t size) {
@@ -113,11 +113,12 @@ int main(int argc, char **argv) {
 	dprintf(1, "ready\n");
 	int more = 0;
 	for (; scanf("%d", &more) == 1 && more > 0; dprintf(1, "filled\n")) filled((size_t)more << 20);
-	if (more < 0) {
+	if (more == -1) {
 		close(release[1]);
 		for (int status; wait(&status) > 0;) CHECK(status == 0);
 		dprintf(1, "right\n");
 	}
 	for (kill(-1, SIGKILL); wait(0) > 0;) {}
+	if (more == -2) execv(argv[0], argv);
 	execlp("sh", "sh", "-c", "echo small; exec cat", NULL);
 }
