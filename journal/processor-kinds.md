@@ -84,7 +84,7 @@ Heads now carry the cut's own needs in place of the host's, and reports carry ea
 
 An actor that has run on a richer processor cannot go back. That is the part of the wish that is not met, and it has a row and a test in the known issues.
 A program that sizes a signal stack to the old minimum exactly, or keeps an `XSAVE` size of its own, is not mended. Nor is a process that the last release had already moved up.
-`TestKnownALeastSignalStackOverflowsOnARicherProcessor` shows the first, on a machine with AVX-512. Both ways to give it more room were tried in a small program, whose stack of 2,048 bytes lies in its thread's record.
+`TestKnownAProgramsOwnRoomForRegistersOverflowsOnARicherProcessor` shows the second, on a machine with AVX-512. The first is now [one of the actor's needs](bugs/a-least-signal-stack.md). Both ways to give such a stack more room were tried in a small program, whose stack of 2,048 bytes lies in its thread's record.
 Extended downwards, the stack overwrote 663 bytes of that record. Moved, it had a handler that finds the record by its own address read a wrong one. Each turns a crash into a silent fault.
 No two real processors were used: the older one was always emulated.
 

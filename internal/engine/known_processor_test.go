@@ -22,10 +22,10 @@ func TestKnownAnActorThatHasRunOnARicherProcessorCannotGoBack(t *testing.T) {
 	}
 }
 
-// The stack has room for the frame of a processor without AVX-512, which this one must have.
-func TestKnownALeastSignalStackOverflowsOnARicherProcessor(t *testing.T) {
+// The program has asked a processor without AVX-512 for the size of its registers. This one must have that.
+func TestKnownAProgramsOwnRoomForRegistersOverflowsOnARicherProcessor(t *testing.T) {
 	a := enginetest.New(t)
-	out := a.StartC("testdata/known.c", "least_stack")
+	out := a.StartC("testdata/known.c", "own_xsave")
 	out.Expect("ready\n")
 	a.Hold()
 	comeFromPoorerCPU(a)

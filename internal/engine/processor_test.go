@@ -245,3 +245,22 @@ func TestAGenerationThatHoldsAMXIsGrantedItAgain(t *testing.T) {
 		t.Errorf("the restore gave %v", err)
 	}
 }
+
+// The stack holds this processor's frames, and the richer one has a further component behind all others.
+func TestAnActorWithALeastSignalStackNeedsFramesThatFit(t *testing.T) {
+	t.Parallel()
+	richer := engine.LocalCPU()
+	richer.Layout = maps.Clone(richer.Layout)
+	richer.Layout[19] = 4096
+	for size, fits := range map[string]bool{"4096": false, "8192": true} {
+		a := enginetest.New(t)
+		out := a.StartC("testdata/least_stack.c", size)
+		out.Expect("ready\n")
+		if missing := a.Hold().Needs.Missing(richer); (len(missing) == 0) != fits {
+			t.Errorf("for a stack of %s bytes, a richer processor lacks %q", size, missing)
+		}
+		a.Failover()
+		out.Send("\n")
+		out.Succeed()
+	}
+}

@@ -103,7 +103,7 @@ func (s *state) neededFeatures() Features {
 	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool {
 		return name == guardRegions && !s.Memory.NeedsGuards()
 	})
-	f.Faults = s.Tasks.FaultsCPUID()
+	f.Faults, f.SignalStack = s.Tasks.FaultsCPUID(), s.Tasks.LeastSignalStack(f)
 	return f
 }
 

@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -35,6 +36,8 @@ type Features struct {
 	// They are apart since a host's own features stand for the needs of an actor that has yet to tell them.
 	CanFault bool `json:"can_fault,omitempty" cbor:"-"`
 	Faults   bool `json:"faults,omitempty" cbor:",omitempty"`
+	// SignalStack is the size of the smallest signal stack that a richer processor's frame might not fit, or zero.
+	SignalStack uint64 `json:"signal_stack,omitempty" cbor:",omitempty"`
 }
 
 // Missing names what a host with have lacks to run a program that started with f.
@@ -52,6 +55,9 @@ func (f Features) Missing(have Features) (missing []string) {
 	if f.Faults && !have.CanFault {
 		missing = append(missing, "cpuid_fault")
 	}
+	if frame := have.signalFrame(); f.SignalStack != 0 && frame > f.signalFrame() && frame+handlerRoom > f.SignalStack {
+		missing = append(missing, fmt.Sprintf("signal frames that fit a stack of %d bytes", f.SignalStack))
+	}
 	if have.Build == "" {
 		return missing
 	}
@@ -64,6 +70,39 @@ func (f Features) Missing(have Features) (missing []string) {
 		missing = append(missing, "the vDSO "+f.Build+", in which a thread was stopped")
 	}
 	return missing
+}
+
+// componentSizes has those that a signal's frame holds. AMX's tiles are unavailable.
+var componentSizes = map[int]uint32{2: 256, 3: 64, 4: 64, 5: 64, 6: 512, 7: 1024, protectionKeys: 8, 17: 64, 19: 128}
+
+// handlerRoom is the least that a signal stack must leave beside the frame, and usualSignalStack is SIGSTKSZ, which suits every processor.
+const handlerRoom, usualSignalStack = 512, 8192
+
+// signalFrame returns about how many bytes the kernel puts on a stack for a signal.
+func (f Features) signalFrame() uint64 {
+	const contextAndPadding = 512
+	end := uint32(headerEnd)
+	for n, offset := range f.Layout {
+		if size, saved := componentSizes[n]; saved {
+			end = max(end, offset+size)
+		}
+	}
+	return uint64(end) + contextAndPadding
+}
+
+// LeastSignalStack returns [Features.SignalStack] for threads that have run on a processor. A stack that its frames do not fit cannot be in use.
+func (s *State) LeastSignalStack(on Features) (least uint64) {
+	for _, p := range s.Processes {
+		for _, t := range p.Threads {
+			if t.AltStack == nil {
+				continue
+			}
+			if size := le.Uint64(t.AltStack[16:]); size >= on.signalFrame() && size < cmp.Or(least, usualSignalStack) {
+				least = size
+			}
+		}
+	}
+	return least
 }
 
 // The register components of MPX.

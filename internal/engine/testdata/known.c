@@ -38,15 +38,16 @@ static void reused_number(void) {
 	CHECK(!pthread_join(writer, NULL) && read(second[0], bytes, 1) < 0);
 }
 
-static void ignore(int unused) {}
-
-static void least_stack(void) {
-	CHECK(!sigaltstack(&(stack_t){bytes, 0, 2048}, NULL) && !sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore, .sa_flags = SA_ONSTACK}, NULL));
-	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n' && !raise(SIGUSR1));
+static void own_xsave(void) {
+	static _Alignas(64) struct { char room[832], behind[4096]; } saved;
+	memset(saved.behind, 1, sizeof saved.behind);
+	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n');
+	__asm__ volatile("xsave %0" : "+m"(saved) : "a"(0xff), "d"(0));
+	CHECK(!memchr(saved.behind, 0, sizeof saved.behind));
 }
 
 int main(int argc, char **argv) {
-	if (!strcmp(argv[1], "least_stack")) return least_stack(), 0;
+	if (!strcmp(argv[1], "own_xsave")) return own_xsave(), 0;
 	if (!strcmp(argv[1], "reused_number")) return reused_number(), 0;
 	if (!strcmp(argv[1], "late_limit")) late_limit();
 	if (!strcmp(argv[1], "sockets")) sockets();
