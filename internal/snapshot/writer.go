@@ -154,6 +154,8 @@ type CommitOptions struct {
 	// ExitCode, if not nil, ends the actor. Unsent is then the head's.
 	ExitCode *int
 	Unsent   bool
+	// Aside says that the upload has only files, and ends the instance as [heads.Head.SetAside] does.
+	Aside bool
 	// Again, if not nil, is called before the swap if the store may have lost something. It stores anew what else the generation needs.
 	Again func(context.Context) error
 	// Memo is kept for the next worker, if that has to finish the commit.
@@ -173,7 +175,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func() (heads.Head, error) {
 	w.setSwapping(&pendingSwap{u, opts.Memo})
 	m, mine := u.next.manifest, u.Kept()
-	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil
+	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil || opts.Aside
 	w.mu.Lock()
 	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()
@@ -192,6 +194,7 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 		case landed:
 			return heads.ErrDone
 		}
+		was := *h
 		h.AddChurn(u.ChangedBytes)
 		h.Push(mine)
 		w.retention.retire(h, opts.Hold, time.Now())
@@ -203,6 +206,8 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 			h.Meter = w.Meter()
 		}
 		switch {
+		case opts.Aside:
+			h.SetAside(was)
 		case opts.ExitCode != nil:
 			h.Owner, h.State, h.ExitCode, h.Unsent = heads.Owner{}, heads.Exited, *opts.ExitCode, opts.Unsent
 		case opts.Handover != nil:
@@ -216,7 +221,7 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 	if err == nil {
 		cur, err = w.repo.Heads.SwapWith(ctx, cur, with, w.Stalled, change)
 	}
-	if err == nil && opts.Handover == nil && opts.ExitCode == nil { // Those cannot be taken back, and are vetted beforehand.
+	if err == nil && opts.Handover == nil && !mine.Final { // Those cannot be taken back, and are vetted beforehand.
 		if w.repo.Packs.HeedAlerts(ctx); w.newsOf(cur.Head) != audited {
 			err = errRecovered
 		}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -192,4 +193,58 @@ wait_for("end")`)
 	c.Run("move", "a")
 	c.Run("exec", "a", "--", "touch", "check")
 	awaitLine("whole")
+}
+
+// The program counts in memory and in a file. One obstacle is refused at once, and the other is tried for longer than a forced drain waits.
+func TestAForcedDrainKeepsTheFilesOfAnActorThatCannotBeSaved(t *testing.T) {
+	t.Parallel()
+	const program = `import os, socket, sys, time
+count, held = 0, None
+while True:
+    if os.path.exists("block") and not held:
+        if sys.argv[1] == "refused":
+            held = os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
+        else:
+            held = socket.socket(type=socket.SOCK_DGRAM)
+            held.sendto(b"half", socket.MSG_MORE, ("127.0.0.1", 9))
+        open("held", "w").write("held")
+    count += 1
+    with open("count", "a") as f:
+        f.write(".")
+        assert f.tell() == count
+    time.sleep(0.05)`
+	c := localtest.Start(t, "--workers", "2")
+	for _, name := range []string{"refused", "busy"} {
+		c.Run("run", "--name", name, "--node", "worker-1", "--", "python3", "-c", program, name)
+		c.Checkpoint(name)
+	}
+	c.Run("fork", "refused", "fork", "--node", "worker-1")
+	c.Run("run", "--name", "unsaved", "--node", "worker-1", "--interval", "0", "--", "sh", "-c", `[ ! -e held ] || exec sleep infinity; exec python3 -c "$0" refused`, program)
+	names := []string{"refused", "busy", "fork", "unsaved"}
+	for _, name := range names {
+		c.Run("exec", name, "--", "sh", "-c", "touch block; until [ -e held ]; do sleep 0.02; done; echo work >note")
+	}
+	_, err := c.Try("node", "drain", "worker-1", "--timeout", "100ms", "--force")
+	if err == nil {
+		t.Fatal("the drain tells of no loss")
+	}
+	for _, name := range names {
+		c.Await(name, func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+		kept := name
+		if name != "unsaved" {
+			told := regexp.MustCompile(name + ` lost its instance[^;\n]* generation (\d+) keeps its last files`).FindStringSubmatch(err.Error())
+			if told == nil {
+				t.Fatalf("the drain does not tell where the files of %s are: %v", name, err)
+			}
+			c.Run("exec", name, "--", "sh", "-c", "test ! -e note && size=$(wc -c <count) && until [ $(wc -c <count) -gt $size ]; do sleep 0.02; done")
+			kept += "-files"
+			c.Run("fork", name, kept, "--generation", told[1], "--suspended")
+		}
+		note := filepath.Join(t.TempDir(), "note")
+		c.Run("cp", kept+":note", note)
+		if text, _ := os.ReadFile(note); string(text) != "work\n" {
+			t.Errorf("the files of %s have %q", name, text)
+		}
+		c.Run("fsck", name)
+	}
 }

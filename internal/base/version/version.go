@@ -90,6 +90,9 @@ const RareStates Version = 7
 // UnsentExits is the first version whose controllers keep and show that an exited actor has left bytes unsent.
 const UnsentExits Version = 7
 
+// FilesAside is the first version in which a forced stop keeps the files of an actor that it cannot save.
+const FilesAside Version = 7
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

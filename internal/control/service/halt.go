@@ -58,7 +58,7 @@ func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problem
 		case damage != nil:
 			problems[name] = damage.Message()
 		case h.Abandoned:
-			problems[name] = cmp.Or(problems[name], "it has lost its worker")
+			problems[name] = cmp.Or(problems[name], "it has lost its worker") + h.LastLoss().DescribeFiles()
 		case h.Owner == heads.Owner{}:
 			delete(problems, name)
 		}

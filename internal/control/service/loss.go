@@ -160,9 +160,11 @@ func describeLoss(name string, l heads.Loss) string {
 	switch {
 	case l.Requested():
 		return fmt.Sprintf("%s was rolled back to generation %d by another call", name, l.Generation)
+	case l.Files != 0 && l.Files == l.Generation:
+		return fmt.Sprintf("%s lost its processes on %s before they were ever saved, and starts again on its last files", name, l.Node)
 	case l.Generation == 0:
 		return fmt.Sprintf("%s lost its instance on %s before it was ever saved, and starts again from scratch", name, l.Node)
 	}
-	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes all that it did after %s",
-		name, l.Node, l.Generation, l.CutAt.UTC().Format(time.RFC3339))
+	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes all that it did after %s%s",
+		name, l.Node, l.Generation, l.CutAt.UTC().Format(time.RFC3339), l.DescribeFiles())
 }

@@ -55,14 +55,17 @@ func (in *saver) takeCut(from caller, routine bool) (*cut, error) {
 	defer in.showIfLong(began)()
 	k := &checkpoint{saver: in, last: from.last}
 	k.beginBurst()
-	captured, err := in.tree.Cut(ctx, engine.CutOptions{
+	attempts, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(in.capturing, cancel)()
+	captured, err := in.tree.Cut(attempts, engine.CutOptions{
 		Hold: from.last != nil, Moves: from.target != nil, Routine: routine, MayBeLong: !routine,
 		Before:  k.prepare,
 		Stopped: func(limit time.Duration) error { return k.mark(ctx, limit) },
 		After:   k.endBurst,
 	})
 	if err != nil {
-		if ctx.Err() == nil && !errors.Is(err, engine.ErrFrozen) {
+		if attempts.Err() == nil && !errors.Is(err, engine.ErrFrozen) {
 			err = &life.CaptureError{Err: err}
 		}
 		return nil, err

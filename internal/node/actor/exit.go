@@ -63,6 +63,14 @@ func (in *Instance) uploadPatiently(ctx context.Context, cut snapshot.Cut) (*sna
 
 // commitExit reports whether it has come as far as the commit, which may then land in spite of an error.
 func (in *Instance) commitExit(ctx context.Context, code int, store func(context.Context, snapshot.Cut) (*snapshot.Upload, error)) (sent bool, err error) {
+	if sent, err = in.commitFiles(ctx, snapshot.CommitOptions{ExitCode: &code, Unsent: len(in.tree.Stranded()) > 0}, store); err == nil {
+		in.watermark.commit(lastMoment)
+	}
+	return sent, err
+}
+
+// commitFiles commits a generation without processes, and reports as commitExit does.
+func (in *Instance) commitFiles(ctx context.Context, opts snapshot.CommitOptions, store func(context.Context, snapshot.Cut) (*snapshot.Upload, error)) (sent bool, err error) {
 	// If the volume has failed, the exit may be the node's doing.
 	cut, err := in.volume.CutContext(ctx)
 	if err != nil {
@@ -85,9 +93,7 @@ func (in *Instance) commitExit(ctx context.Context, code int, store func(context
 	if err = errors.Join(err, in.volume.Err()); err != nil {
 		return false, err
 	}
-	if _, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code, Unsent: len(in.tree.Stranded()) > 0}); err == nil {
-		in.watermark.commit(lastMoment)
-	}
+	_, err = writer.Commit(ctx, upload, opts)
 	return true, err
 }
 

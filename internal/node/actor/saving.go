@@ -30,6 +30,9 @@ type saver struct {
 	feed      *ship.Feed
 	spool     spool
 	watermark watermark
+	// Once capturing has ended, no checkpoint goes on trying to capture the actor.
+	capturing   context.Context
+	endCaptures context.CancelFunc
 	// asked is signalled by each request for a checkpoint.
 	asked chan struct{}
 	// mayLoad is closed when it is the volume's turn to load.

@@ -156,7 +156,9 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []comm
 	}
 	if head.Abandoned && err == nil {
 		note := "its last instance ended before it was ever saved, so it has started again from scratch"
-		if in.record.RestoredFrom > 0 {
+		if loss := head.LastLoss(); loss.Files != 0 && loss.Files == in.record.RestoredFrom {
+			note = "its last instance ended before its processes were ever saved, so it has started again on its files"
+		} else if in.record.RestoredFrom > 0 {
 			note = "its last instance ended before it was saved, so it has gone back to its restart"
 		}
 		in.event("loss", "%s", note)
@@ -174,7 +176,7 @@ func (in *Instance) resume(head heads.Head, took time.Duration) error {
 		in.event("devices", "its files have other device numbers, as theirs are in use on %s", in.host.config.Node)
 	}
 	if head.Abandoned {
-		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.Instant().UTC().Format(time.RFC3339Nano))
+		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost%s", from.Instant().UTC().Format(time.RFC3339Nano), head.LastLoss().DescribeFiles())
 	}
 	in.reportStranded()
 	in.inheritBehind()

@@ -220,7 +220,11 @@ func (h *handover) abort(err error) {
 	case h.cause != nil:
 	case h.order.Kind == ForceStop && !errors.Is(err, ErrStale):
 		h.ended = func() { h.release(func(failure error) { h.finishWith(Reply{Err: failure, Unsaved: err}) }) }
-		h.interrupt(ErrKilled)
+		if _, uncaptured := errors.AsType[*CaptureError](err); uncaptured {
+			h.interrupt(ErrForcedOut)
+		} else {
+			h.interrupt(ErrKilled)
+		}
 	default:
 		h.thaw(func() { h.finish(err) })
 	}

@@ -29,7 +29,7 @@ const (
 	ForceStop OrderKind = "force-stop"
 	// Evict ends the instance of Epoch unsaved, or sees to it that none ever runs. It needs no store for that.
 	Evict OrderKind = "evict"
-	// Kill ends whatever the worker has of the actor, ahead of other orders. With an Epoch, it spares a later instance that has run.
+	// Kill ends whatever the worker has of the actor, ahead of other orders. With an Epoch, as from a forced drain, it keeps what files it can, and spares a later instance that has run.
 	Kill OrderKind = "kill"
 )
 
@@ -163,7 +163,11 @@ func (l *life) kill(o *Order) {
 		l.node.reply(Reply{Order: overtaken, Err: ErrStale})
 	}
 	l.queue = []*Order{o}
-	l.interrupt(ErrKilled)
+	if o.Kind == Kill && o.Epoch != 0 && l.open && (l.state == Running || l.state == HandingOver || l.state == Suspending) {
+		l.interrupt(ErrForcedOut)
+	} else {
+		l.interrupt(ErrKilled)
+	}
 }
 
 // begin carries out the first order that waits, and reports whether it could.

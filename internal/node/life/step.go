@@ -146,6 +146,8 @@ var (
 	ErrHandedOver = errors.New("the actor was handed over")
 	ErrSuspended  = fmt.Errorf("%w to nobody", ErrHandedOver)
 	ErrKilled     = errors.New("the instance was ended")
+	// ErrForcedOut ends a running instance that could not be saved in time. Its End first keeps its files, if that is quick.
+	ErrForcedOut = fmt.Errorf("%w unsaved", ErrKilled)
 	// ErrUnused ends a frozen copy that was never given the head.
 	ErrUnused = errors.New("the copy was not needed")
 )

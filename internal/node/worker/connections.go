@@ -19,6 +19,7 @@ type cutter interface {
 	Relay(sockets.Relay)
 	Strand(netip.AddrPort)
 	AwaitReceipts(context.Context)
+	SetFilesAside(context.Context) error
 	MeterRelay(func() (sent, received uint64))
 }
 

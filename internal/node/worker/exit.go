@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/life"
@@ -42,6 +43,22 @@ func (l *lives) storeAnswers(ctx context.Context, id string) bool {
 	defer cancel()
 	_, err := l.worker.repo.Heads.Get(ctx, id)
 	return err == nil || errors.Is(err, heads.ErrNotFound)
+}
+
+// asideTime bounds the keeping of an actor's files at a forced stop. The leader waits 12 s for its end.
+const asideTime = 8 * time.Second
+
+// setFilesAside does not wait for a store that is silent.
+func (l *lives) setFilesAside(r *running) {
+	ctx, cancel := context.WithTimeout(l.worker.ctx, asideTime)
+	defer cancel()
+	brief, cancelBrief := context.WithTimeout(ctx, asideTime/4)
+	defer cancelBrief()
+	if in, ok := r.Instance.(cutter); ok && l.storeAnswers(brief, r.ID()) {
+		if err := in.SetFilesAside(ctx); err != nil {
+			slog.Warn("the last files of an actor that is ended unsaved may be lost", "actor", r.ID(), "error", err)
+		}
+	}
 }
 
 // recordExit commits a program's exit, and then sends the durable replies that no checkpoint had let through.

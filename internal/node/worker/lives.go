@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -204,6 +205,9 @@ func (l *lives) watch(r *running) {
 func (l *lives) end(r *running, cause error) {
 	if r == nil {
 		return
+	}
+	if errors.Is(cause, life.ErrForcedOut) {
+		l.setFilesAside(r)
 	}
 	r.End(cause)
 	r.connections.End(mayFailOver(cause))

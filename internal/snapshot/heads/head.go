@@ -137,6 +137,8 @@ type Kept struct {
 	Final bool `json:"final,omitempty"`
 	// Afresh marks a restart: only the files and output count, and the actor's program is started on them.
 	Afresh bool `json:"afresh,omitempty"`
+	// First marks a generation from [Head.SetAside] that stands for the actor's start: no instance of it has been saved.
+	First bool `json:"first,omitempty"`
 	// Template marks a shared actor's generation in another tenant's copy. Its logs, events and ended commands are not the copy's.
 	Template bool `json:"template,omitempty"`
 }
@@ -160,8 +162,10 @@ func (h Head) CutByOwner() bool {
 	return h.Owned() && strings.HasPrefix(h.Latest().Manifest.Key, fmt.Sprintf("%s%d-", format.DataPrefix(h.ID), h.Epoch))
 }
 
-// Borrowed reports whether the actor is a fork or an import whose only generation is still its source's.
-func (h Head) Borrowed() bool { return h.FirstName != "" && len(h.Kept) == 1 && h.Ran == 0 }
+// Borrowed reports whether the actor is a fork or an import whose only generation is still its source's, or is as if so.
+func (h Head) Borrowed() bool {
+	return h.FirstName != "" && len(h.Kept) == 1 && h.Ran == 0 || h.Latest().First
+}
 
 // restorable finds a kept generation that can run; 0 asks for the newest.
 func (h Head) restorable(generation uint64) (Kept, error) {

@@ -1,6 +1,7 @@
 package heads
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Loss struct {
 	// Generation is what the actor went back to, and CutAt the instant that it holds. Both are zero if it was never saved.
 	Generation uint64    `json:"generation"`
 	CutAt      time.Time `json:"cut_at,omitzero"`
+	// Files, unless 0, is a generation with the files as that epoch left them. It is kept as the state that a rollback leaves is.
+	Files uint64 `json:"files,omitempty"`
 	// At is when that was decided.
 	At time.Time `json:"at"`
 	// Ran is what the head's Ran was then.
@@ -26,6 +29,22 @@ type Loss struct {
 
 // Requested reports whether a user's rollback is the cause.
 func (l Loss) Requested() bool { return l.Node == "" }
+
+// DescribeFiles returns the end of a sentence about the loss, which says where its files are, or "".
+func (l Loss) DescribeFiles() string {
+	if l.Files == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", but generation %d keeps its last files for a day: fork that, or roll back to it", l.Files)
+}
+
+// LastLoss returns the newest of the losses, or the zero Loss.
+func (h Head) LastLoss() Loss {
+	if len(h.Losses) == 0 {
+		return Loss{}
+	}
+	return h.Losses[len(h.Losses)-1]
+}
 
 // Loss returns what is lost if the present owner commits no more.
 func (h Head) Loss() Loss { return h.lossTo(h.Latest()) }
