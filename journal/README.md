@@ -28,6 +28,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Stopping a tree that never rests](stopping-the-tree.md)
 - [A cut that leaves sleeping threads alone](sleeping-threads.md)
 - [Threads that the worker cannot seize or stop](threads-that-cannot-stop.md)
+- [Stops in the middle of a call](stops-in-the-middle-of-a-call.md)
 - [Pauses of large trees](large-trees.md)
 - [Reading descriptors in the pause](descriptor-pause.md)
 - [Injected calls that survive their tracer](injecting-system-calls.md)

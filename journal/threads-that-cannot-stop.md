@@ -21,7 +21,7 @@ The kernel's memory tells what no request does: the options, whether it was seiz
 A thread that sleeps in a call under `PTRACE_SYSCALL` needs care. Interrupting it makes an exit stop, and restarting it an entry stop, and `strace`
 would print both. It is given back at the entry of the restarted call and resumed from there, so the debugger sees one entry and one exit.
 
-Stops for events (a fork, an exec, an exit) lie in the middle of a call and cannot be made again. A tracer handles them in microseconds, so the cut is retried.
+Stops for events (a fork, an exec, an exit) lie in the middle of a call and cannot be made again. A tracer handles them in microseconds, so the cut is retried. Those that gdb holds [got stand-ins later](stops-in-the-middle-of-a-call.md).
 
 **The price.** Only the worker can give a thread back. If it is killed in the few milliseconds of such a pause, `stet-tracer` kills the actor, which is
 then restored from its last generation. An actor that ran on with its debugger detached would be wrong without anyone knowing.

@@ -106,6 +106,24 @@ func TestKnownAnActorWithAnIPv6SocketNeedsAHostWithIPv6(t *testing.T) {
 	must(t, a.Tree.Restore(t.Context(), a.Last.State, a.Store))
 }
 
+func TestKnownAThreadAtItsExitEventIsNotSaved(t *testing.T) {
+	enginetest.RunC(t, "testdata/events.c", "exit", "attach")
+}
+
+func TestKnownARestoredGDBCannotOpenANewExecutable(t *testing.T) {
+	needProgram(t, "gdb")
+	a := enginetest.New(t)
+	a.Install("/app/family", enginetest.CompileC(t, "testdata/family.c", "-g", "-O0"))
+	out := a.Start("gdb", "-q", "-nx", "./family")
+	out.Send("break spawned\nrun\n")
+	out.Expect("spawned (")
+	held, err := os.Open(hostproc.Path(a.Sandbox.Pid(), "ns/mnt")) // So the next cannot get its number.
+	must(t, err)
+	defer held.Close()
+	a.Move()
+	debugThrough(t, a, out, [][2]string{{"continue", "exited with code 07"}})
+}
+
 func TestKnownACutTakesAnEventsMessageAway(t *testing.T) {
 	enginetest.RunC(t, "testdata/events.c", "late_message", "attach")
 }

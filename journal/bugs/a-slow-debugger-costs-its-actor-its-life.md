@@ -9,6 +9,12 @@ By reading, a cut that was called off could do the same.
 
 **Cost.** If a call hangs in such an actor, calling off its cut takes that long.
 
-**Left,** by reading: a debugger that gets no processor for 10 s still costs its actor a restore.
-
 **Test.** `TestASlowDebuggerGetsItsThreadsBack` failed before.
+
+## Starved for longer than that
+
+**Shown** with eight busy host processes in the actor's group, under a quota of 1 ms a second. The thaw failed after 10.0 s, and killed the actor.
+
+**Fix.** In a group with loans, no limit counts the time for which the calling thread, or a thread that it is the debugger of, is runnable. The same thaw then took 22 s, and worked. A sleep in the kernel still counts: a frozen or hung actor must not hold its worker for ever.
+
+**Test.** A quota's debt is a matter of chance, so `TestNoLimitCountsTheTimeForWhichADebuggerIsRunnable` keeps a thread runnable with long calls instead.

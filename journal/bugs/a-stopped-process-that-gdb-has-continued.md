@@ -12,5 +12,10 @@ Earlier workers would lose step at that attach, so such a cut needs version 6.
 
 **Tests.** `TestJobControlUnderADebuggerIsSaved`, `TestGDBKeepsAStoppedProgramThatItHasContinued` and `TestAStoppedProcessThatItsDebuggerHasLedToACallIsSaved`, the former known test, failed before.
 
-**Open,** from another model as tester: such a process is still not saved before that `continue`, while gdb holds it at the job's stop itself. `TestKnownAThreadThatItsDebuggerHoldsAtItsJobsStopIsNotSaved` shows it.
-That stop cannot yet be made again. By reading, an attach reaches it only with a `SIGSTOP` pending, and to deliver that one begins a new stop for the thread's siblings. No fix was tried.
+## Held at the job's stop itself
+
+Before that `continue`, gdb holds the process at the job's stop, which has no siginfo. That was refused at first.
+
+**Fix.** The debugger passes the `SIGSTOP` of its attach on, which makes that very stop. It also asks each sibling to stop once more. So these threads go back first, while the others are not with their debugger, and each then takes the part that a later one has asked of it. A seized thread is at that stop after its interrupt anyway.
+
+**Tests.** `TestJobControlUnderADebuggerIsSaved/held_attach` is the former known test. `TestGDBHoldsAStoppedProgramThroughMoves` has four threads.

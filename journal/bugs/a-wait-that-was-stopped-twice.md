@@ -19,4 +19,12 @@ A thread that `strace` held at the entry of `restart_syscall` was saved as it wa
 
 **Fix.** The same reading of the kernel serves any traced thread. `TestATracedThreadThatSleepsInARestartedCallOutlastsAMove` failed before.
 
-**Left.** A traced thread's timeout counts from the first cut that finds it. With moves, a sleep of 16 s took 19.3 s after `strace -p`, and 19.7 s under plain `strace`.
+## Such waits ended late
+
+With moves, a sleep of 16 s took 19.3 s after `strace -p`, and 19.7 s under plain `strace`. A stopped job's did the same.
+
+**Cause.** The timeout counted from the first cut that found the thread. What a stop has seen of a sleep holds only if the thread has been switched once since, which is never so for a borrowed thread, and a stopped one is in no sleep.
+
+**Fix.** A loan makes that comparison while it is still true, at the debugger's stop. And a call that restarts through the kernel's `restart_block` has its deadline read from there.
+
+**Test.** `TestATracedOrStoppedWaitKeepsItsDeadlineThroughAMove`, with five kinds of wait.

@@ -22,8 +22,9 @@ So it takes a debugger, such a launcher and a set-id program that does not give 
 
 - `strace setpriv --ruid 1 --euid 2 sleep 100`, which the known test now follows.
 - `strace -f setpriv --reuid 1000 --regid 1000 --clear-groups ssh-agent -D`.
-- gdb at its prompt after `catch fork` has fired, which lasts as long as its user waits.
-- A TCP socket that is connected to itself.
+- gdb at its prompt after `catch fork` has fired, and a TCP socket that is connected to itself. [The first](../stops-in-the-middle-of-a-call.md) and [the second](self-connected-sockets-and-long-paths.md) have since been saved.
+
+For what stays refused, [a forced stop keeps the files](a-forced-drain-lost-the-files-of-a-refused-actor.md).
 
 ## A stopped job under `strace`
 

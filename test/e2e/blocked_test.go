@@ -222,7 +222,8 @@ while True:
 	c.Run("run", "--name", "unsaved", "--node", "worker-1", "--interval", "0", "--", "sh", "-c", `[ ! -e held ] || exec sleep infinity; exec python3 -c "$0" refused`, program)
 	names := []string{"refused", "busy", "fork", "unsaved"}
 	for _, name := range names {
-		c.Run("exec", name, "--", "sh", "-c", "touch block; until [ -e held ]; do sleep 0.02; done; echo work >note")
+		c.Run("exec", name, "--", "sh", "-c", "touch block; until [ -e held ]; do sleep 0.02; done")
+		c.Run("exec", name, "--", "sh", "-c", "echo work >note") // No cut holds this command.
 	}
 	_, err := c.Try("node", "drain", "worker-1", "--timeout", "100ms", "--force")
 	if err == nil {
@@ -236,7 +237,10 @@ while True:
 			if told == nil {
 				t.Fatalf("the drain does not tell where the files of %s are: %v", name, err)
 			}
-			c.Run("exec", name, "--", "sh", "-c", "test ! -e note && size=$(wc -c <count) && until [ $(wc -c <count) -gt $size ]; do sleep 0.02; done")
+			const goesOn = "size=$(wc -c <count) && until [ $(wc -c <count) -gt $size ]; do sleep 0.02; done; ls"
+			if files := c.Run("exec", name, "--", "sh", "-c", goesOn); strings.Contains(files, "note") {
+				t.Errorf("%s has gone back, and has the files %q:\n%s", name, files, c.Run("events", name))
+			}
 			kept += "-files"
 			c.Run("fork", name, kept, "--generation", told[1], "--suspended")
 		}

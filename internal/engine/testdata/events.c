@@ -41,6 +41,7 @@ static int program(void) {
 	pthread_t thread;
 	CHECK(read(go[0], &c, 1) == 1);
 	if (is("exec") || is("late_message")) execl("/bin/sh", "sh", "-c", "exit 7", NULL);
+	if (is("exit")) return 7;
 	if (is("clone")) return pthread_create(&thread, NULL, note_id, NULL) || pthread_join(thread, NULL) ? 1 : 7;
 	pid_t child = is("fork") ? fork() : vfork();
 	if (!child) note_id(NULL), _exit(3);
@@ -55,9 +56,9 @@ int main(int argc, char **argv) {
 	if (!traced) _exit(program());
 	CHECK(strcmp(argv[2], "seize") ? !ptrace(PTRACE_ATTACH, traced, 0, 0) : !ptrace(PTRACE_SEIZE, traced, 0, 0) && !ptrace(PTRACE_INTERRUPT, traced, 0, 0));
 	next(traced);
-	CHECK(!ptrace(PTRACE_SETOPTIONS, traced, 0, options) && write(go[1], "", 1) == 1);
+	CHECK(!ptrace(PTRACE_SETOPTIONS, traced, 0, options | (is("exit") ? PTRACE_O_TRACEEXIT : 0)) && write(go[1], "", 1) == 1);
 	int stop = resume(PTRACE_CONT, traced), waits = is("vfork") || is("vfork_waits");
-	if (stop >> 8 != PTRACE_EVENT_EXEC) next(child = message(traced));
+	if (stop >> 8 != PTRACE_EVENT_EXEC && !is("exit")) next(child = message(traced));
 	if (is("vfork_over") || is("vfork_done")) CHECK(resume(PTRACE_CONT, child) == 3);
 	if (is("vfork_done")) CHECK((stop = resume(PTRACE_CONT, traced)) >> 8 == PTRACE_EVENT_VFORK_DONE);
 	struct user_regs_struct before = regs(traced);
@@ -69,6 +70,7 @@ int main(int argc, char **argv) {
 	CHECK(waitpid(-1, NULL, WNOHANG | __WALL) == 0);
 	if (is("late_message")) CHECK(message(traced) == traced);
 	if (!is("vfork_waits")) CHECK(!ptrace(PTRACE_GETSIGINFO, traced, 0, &info) && info.si_code == stop);
+	if (is("exit")) return resume(PTRACE_CONT, traced) != 7;
 	if (waits) {
 		CHECK(is("vfork_waits") || !ptrace(PTRACE_CONT, traced, 0, 0));
 		checkpoint();

@@ -1,0 +1,23 @@
+# A forced drain lost the files of an actor that could not be saved
+
+**Showed** with gdb at `catch fork`: a file that had been written since was gone. A refused state can last for hours, so the loss had no bound.
+
+**Fix.** Before a worker ends such an instance, it freezes it and commits its files. The same swap keeps those as a rollback keeps the state that it leaves, makes the last generation the newest again under a higher number, records the loss, and gives the head up.
+So no restore has the old memory with the new files, and no crash can leave the files as the head. The drain's message and the actor's `loss` event name the generation.
+
+| Option | Verdict |
+|---|---|
+| The leader asks for an exit and then a rollback, as `rollback --force` does | Between the two the actor has exited, and stays so if the leader is lost. It would also resume as after a user's rollback, and not as after a loss. |
+| Only when the forced stop's cut fails | A passing obstacle is tried for 10 s, and the drain kills after 5. gdb's was of that kind. |
+| Give that cut up sooner | It would lose the processes of actors that are only slow. |
+| In the instance's end, after a refusal or the drain's kill | Chosen. It needs no new order, and a `down` gets it too. |
+
+The first three were only reasoned about.
+
+An actor that was never saved has no generation to go back to, and a head cannot name none. It starts again on its files, as after a reboot. A fork that has never committed must not take its source's connections, which was told by its having one generation, so the new one is marked `first`.
+
+**Cost.** Such an actor stands for up to 8 s more, or 2 s if the store is silent.
+
+**Left.** Nothing is kept if the files take longer than that, if a follower has a cut that the store lacks, which is worth more, or if the host dies.
+
+**Test.** `TestAForcedDrainKeepsTheFilesOfAnActorThatCannotBeSaved`. Its first version wrote the file in the command that had waited for the refusal. A cut then held that command, which wrote the file again after the restore, and that looked like a mixture of two instants.
