@@ -4,7 +4,8 @@
 // kernel. Two things enforce it: a program on the actor's link drops its
 // traffic from that instant, and a watchdog process freezes its cgroup. The
 // worker only writes the map and only the watchdog freezes and thaws. They
-// share no lock and no file, so neither can hold up the other.
+// share no lock and no file, so neither can hold up the other. The watchdog
+// remembers nothing of a cgroup's state: each pass compares it with the map.
 //
 // Lock order: Fence.mu and supervisor.mu are never held together.
 package fence
@@ -79,7 +80,7 @@ func Open(dir string) (_ *Fence, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.watchdog, err = supervise(f.table, filepath.Join(dir, "watchdog.log")); err != nil {
+	if f.watchdog, err = supervise(f.table, filepath.Join(dir, "watchdog.log"), f.allThawed); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -189,6 +190,17 @@ func (f *Fence) OnThaw(id string, thawed func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.onThaw[sha256.Sum256([]byte(id))] = thawed
+}
+
+// allThawed tells every actor's listener, as the watchdog does not say whose freeze it has ended.
+func (f *Fence) allThawed() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range f.actors {
+		if thawed := f.onThaw[e.Actor]; thawed != nil && e.Deadline > Now() {
+			go thawed()
+		}
+	}
 }
 
 // Release forgets an actor that has ended. Its link passes nothing any more,

@@ -26,6 +26,8 @@ type supervisor struct {
 	table  *ebpf.Map
 	log    string
 	nudges chan struct{}
+	// mended is called, in a goroutine of its own, after a watchdog has ended a freeze that it had not made.
+	mended func()
 
 	mu      sync.Mutex
 	closed  bool
@@ -34,8 +36,8 @@ type supervisor struct {
 	exited  chan struct{}
 }
 
-func supervise(table *ebpf.Map, log string) (*supervisor, error) {
-	s := &supervisor{table: table, log: log, nudges: make(chan struct{}, 1)}
+func supervise(table *ebpf.Map, log string, mended func()) (*supervisor, error) {
+	s := &supervisor{table: table, log: log, nudges: make(chan struct{}, 1), mended: mended}
 	if err := s.sync(); err != nil {
 		s.close(true)
 		return nil, err
@@ -76,23 +78,33 @@ func (s *supervisor) sync() error {
 	if s.closed {
 		return errClosed
 	}
-	if s.process != nil {
+	old, oldExited := s.process, s.exited
+	if old != nil {
 		err := s.askLocked(answerTimeout)
 		if err == nil {
 			return nil
 		}
 		slog.Warn("replacing the watchdog", "error", err)
 		s.socket.Close()
-		// Only after its successor has started: it may just have been slow.
-		defer s.process.Kill() //nolint:errcheck // it may be dead already
 	}
 	err := s.startLocked()
 	if err == nil {
-		if err = s.askLocked(startTimeout); err != nil {
-			s.socket.Close() // a late answer must not pass for the next one
+		err = s.askLocked(startTimeout)
+	}
+	if old != nil {
+		// The old watchdog may just have been slow, so it lives until its successor has started.
+		// Its last write can land until it has ended, so the successor then applies the table again.
+		_ = old.Kill() // It may be dead already.
+		select {
+		case <-oldExited:
+		case <-time.After(answerTimeout): // A later pass undoes that write.
+		}
+		if err == nil {
+			err = s.askLocked(startTimeout)
 		}
 	}
 	if err != nil {
+		s.socket.Close() // a late answer must not pass for the next one
 		return fmt.Errorf("start watchdog (see %s): %w", s.log, err)
 	}
 	return nil
@@ -105,7 +117,11 @@ func (s *supervisor) askLocked(timeout time.Duration) error {
 	if _, err := s.socket.Write([]byte{0}); err != nil {
 		return err
 	}
-	_, err := s.socket.Read([]byte{0})
+	var answer [1]byte
+	_, err := s.socket.Read(answer[:])
+	if answer[0] == answerMended {
+		go s.mended()
+	}
 	return err
 }
 

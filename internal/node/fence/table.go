@@ -42,6 +42,8 @@ func (e *entry) freezer() string {
 	return filepath.Join(unix.ByteSliceToString(e.Cgroup[:]), "cgroup.freeze")
 }
 
+func (e *entry) name() string { return filepath.Base(unix.ByteSliceToString(e.Cgroup[:])) }
+
 // gone reports whether the actor's cgroup has been removed.
 func (e *entry) gone() bool { return errors.Is(unix.Access(e.freezer(), unix.F_OK), fs.ErrNotExist) }
 

@@ -2,8 +2,6 @@ package fence
 
 import (
 	"context"
-	"crypto/sha256"
-	"log/slog"
 	"maps"
 	"math"
 	"path/filepath"
@@ -59,22 +57,17 @@ type mending struct {
 	cancel           func()
 }
 
-// mendings has one for each actor that the watchdog has frozen.
+// mendings has one for each actor that the watchdog has frozen, or found frozen.
 type mendings map[digest]mending
 
-// begin starts one for an actor that has been told to freeze, unless it has one.
-func (all mendings) begin(e *entry, seen preview) {
+// begin starts one for an actor that has been told to freeze, unless it has one. It reports whether it did.
+func (all mendings) begin(e *entry, seen preview) bool {
 	if _, begun := all[e.Actor]; begun {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), mendLimit)
 	m, cgroup := mending{make(chan struct{}), make(chan struct{}), make(chan struct{}), cancel}, filepath.Dir(e.freezer())
 	all[e.Actor] = m
-	if name := filepath.Base(cgroup); e.Lease == sha256.Sum256(nil) { // Nothing may wait for the disk.
-		go slog.Info("froze an actor for a handover", "actor", name)
-	} else {
-		go slog.Warn("froze an actor whose lease has ended", "actor", name)
-	}
 	froze := hostproc.Monotonic()
 	go func() {
 		ready := sync.OnceFunc(func() { close(m.ready) })
@@ -97,6 +90,7 @@ func (all mendings) begin(e *entry, seen preview) {
 		defer cancel()
 		tracee.FinishFrozen(ctx, transferring, filters, ready, m.over)
 	}()
+	return true
 }
 
 // fewestFilters returns how many seccomp filters are the sandbox's own, since its init has no others.

@@ -124,7 +124,7 @@ func TestAFenceShortensNoWrite(t *testing.T) {
 func TestAnOldReadingOfTheTableFreezesNoActor(t *testing.T) {
 	r := newRig(t)
 	asOf := Now() - time.Second
-	_, wake := apply(map[uint32]entry{1: r.ownActor(asOf + time.Millisecond)}, asOf, nil, mendings{}, nil)
+	wake, _ := apply(map[uint32]entry{1: r.ownActor(asOf + time.Millisecond)}, asOf, nil, mendings{}, nil)
 	if told, _ := os.ReadFile(filepath.Join(r.cgroup, "cgroup.freeze")); string(told) != "0\n" || wake > Now() {
 		t.Errorf("the freezer says %q, and the table is read again in %v", told, wake-Now())
 	}
