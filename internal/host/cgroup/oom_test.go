@@ -133,13 +133,15 @@ func TestTheLogTellsAHostsKillJustAfterTheGroupsOwnShortage(t *testing.T) {
 		before, after []string // the lines around the kill's count
 		outside       bool
 	}{
-		"its own":                 {[]string{ownVictim}, []string{groupsKill}, false},
-		"its own, in two records": {[]string{ownVictim[:strings.Index(ownVictim, ",task_memcg")], "eth0: link up", ",task_memcg=/w/actor,task=cc1,pid=7,uid=9"}, []string{groupsKill}, false},
-		"its own, one of many":    {nil, []string{groupsKill}, false},
-		"beside a neighbour's":    {[]string{neighbour, hostsKill, ownVictim}, []string{groupsKill}, false},
-		"for a limit further up":  {[]string{parentsVictim}, []string{groupsKill}, true},
-		"the host's":              {[]string{hostsVictim}, []string{hostsKill}, true},
-		"the host's, one of many": {nil, []string{hostsKill}, true},
+		"its own":                                       {[]string{ownVictim}, []string{groupsKill}, false},
+		"its own, in two records":                       {[]string{ownVictim[:strings.Index(ownVictim, ",task_memcg")], "eth0: link up", ",task_memcg=/w/actor,task=cc1,pid=7,uid=9"}, []string{groupsKill}, false},
+		"its own, one of many":                          {nil, []string{groupsKill}, false},
+		"beside a neighbour's":                          {[]string{neighbour, hostsKill, ownVictim}, []string{groupsKill}, false},
+		"for a limit further up":                        {[]string{parentsVictim}, []string{groupsKill}, true},
+		"the host's":                                    {[]string{hostsVictim}, []string{hostsKill}, true},
+		"the host's, in two records":                    {[]string{hostsVictim[:strings.Index(hostsVictim, ",task_memcg")], "eth0: link up", ",task_memcg=/w/actor,task=cc1,pid=7,uid=9"}, []string{hostsKill}, true},
+		"the host's, after a neighbour that was spared": {[]string{strings.Replace(neighbour, "pid=7", "pid=6", 1), "Out of memory: OOM victim 6 (cc1) is already exiting. Skip killing the task"}, []string{hostsKill}, true},
+		"the host's, one of many":                       {nil, []string{hostsKill}, true},
 	} {
 		for looks := range 4 { // Its bits are the gaps in which a look falls.
 			g := newMadeUpGroup(t, false)

@@ -18,8 +18,8 @@ type oomLog struct {
 	fd int
 	// group is the last part of the watched group's path, with its slash.
 	group string
-	// placed says that the next kill has had the line with its group.
-	placed bool
+	// placed is the pid in the last whole line that named a victim's group, until that victim's kill.
+	placed string
 }
 
 // oomNews is a part of that log.
@@ -49,7 +49,7 @@ func (l *oomLog) read() (news oomNews) {
 	for {
 		n, err := unix.Read(l.fd, records[:])
 		if errors.Is(err, unix.EPIPE) { // Some records have been overwritten.
-			l.placed = false
+			l.placed = ""
 			continue
 		} else if err != nil || n == 0 {
 			return news
@@ -61,20 +61,24 @@ func (l *oomLog) read() (news oomNews) {
 	}
 }
 
+// take passes over a line that the kernel has split into several records, as another message may lie between its pieces. That victim is then of an unknown group.
 func (l *oomLog) take(text string, news *oomNews) {
-	switch {
-	case strings.HasPrefix(text, "oom-kill:"):
-		l.placed = true
-		if groups, task, _ := strings.Cut(text, ",task="); strings.HasSuffix(groups, l.group) {
-			name, _, _ := strings.Cut(task, ",pid=")
-			news.victims = append(news.victims, name)
-			if news.later++; !strings.Contains(groups, l.group+",task_memcg=") {
-				news.foreign, news.later = true, 0
-			}
+	groups, task, _ := strings.Cut(text, ",task=")
+	_, killed, isKill := strings.Cut(text, ": Killed process ")
+	switch at := strings.LastIndex(task, ",pid="); {
+	case strings.HasPrefix(text, "oom-kill:") && at >= 0:
+		l.placed, _, _ = strings.Cut(task[at+len(",pid="):], ",")
+		if !strings.HasSuffix(groups, l.group) {
+			return
 		}
-	case strings.HasPrefix(text, "Out of memory") && strings.Contains(text, ": Killed process "):
-		news.unplaced, l.placed = news.unplaced || !l.placed, false
-	case strings.HasPrefix(text, "Memory cgroup out of memory"):
-		l.placed = false
+		news.victims = append(news.victims, task[:at])
+		news.later++
+		if !strings.Contains(groups, l.group+",task_memcg=") {
+			news.foreign, news.later = true, 0
+		}
+	case isKill:
+		pid, _, _ := strings.Cut(killed, " ")
+		news.unplaced = news.unplaced || strings.HasPrefix(text, "Out of memory") && pid != l.placed
+		l.placed = ""
 	}
 }
