@@ -5,13 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/format"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -57,18 +54,12 @@ func (in *parts) base(saved *packstore.Generation) volume.Opener {
 }
 
 // describeBase tells a volume what a generation knows of its blocks.
-func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *packstore.Generation) (err error) {
+func describeBase(ctx context.Context, disk *volume.Config, saved *packstore.Generation) (err error) {
 	var history sync.WaitGroup
 	defer history.Wait()
 	history.Go(func() { disk.History, _ = readWhole(ctx, saved.Space(volume.HistorySpace)) }) // It is only a hint.
-	switch {
-	case plan.Why == life.Browse:
-		disk.Check = volume.IfUnknown
-	case keepsFailing(plan.Head):
-		disk.Check = volume.Always
-	}
 	if disk.Unlinked, err = readWhole(ctx, saved.Space(volume.UnlinkedSpace)); err != nil && !packstore.Lost(err) {
-		return fmt.Errorf("read generation %d: %w", plan.From.Generation, err)
+		return fmt.Errorf("read generation %d: %w", saved.Manifest.Generation, err)
 	}
 	return nil
 }
@@ -83,10 +74,4 @@ func readWhole(ctx context.Context, space page.Space) ([]byte, error) {
 		return nil, err
 	}
 	return content, nil
-}
-
-// keepsFailing reports whether the actor has lost three instances in a minute of running, as it would to a damaged file system.
-func keepsFailing(h heads.Head) bool {
-	n := len(h.Losses)
-	return h.Abandoned && n >= 3 && h.RanSince(h.Losses[n-3]) < time.Minute
 }

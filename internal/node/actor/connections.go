@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/restore"
 )
 
 // Carry has the [Instance.Cut] that follows keep the actor's connections to the outside.
@@ -31,16 +32,14 @@ func (in *parts) AwaitPause(ctx context.Context) { in.tree.AwaitPause(ctx) }
 // NetNS opens the actor's network namespace.
 func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
 
-// receiveConnections has the restore that follows keep them, if it is for a move or a failover.
-// Durable ones also outlast a suspension that nobody has asked for. A fork or an import never gets those of its source.
-func (in *parts) receiveConnections(plan life.Plan) {
-	if head, from := plan.Head, plan.From.Generation; head.Borrowed() && from == head.Generation || head.RollbackID != 0 && from <= head.Generation {
+// receiveConnections prepares the restore that follows for them.
+func (in *parts) receiveConnections(plan life.Plan, kind restore.Connections) {
+	if kind == restore.Foreign {
 		return
 	}
 	in.tree.Continue()
-	unasked := plan.Due && plan.Head.Spec.DurableConnections
-	if !in.host.blamed(plan) && (plan.Why != life.Resume || unasked) {
-		in.tree.Receive(in.ctx, unasked || plan.Why == life.Recovery || plan.Head.Abandoned && plan.From.Generation == plan.Head.Generation)
+	if kind != restore.Ended && !in.host.blamed(plan) {
+		in.tree.Receive(in.ctx, kind == restore.Replayed)
 	}
 }
 

@@ -3,36 +3,22 @@ package actor
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/restore"
 )
 
 // Rehearsal reports that the instance was rebuilt under other device numbers than its files had, because an
 // older copy of the actor on this machine has those. It shows that the actor can be rebuilt here, and must not run.
 func (in *parts) Rehearsal() bool { return in.volume.Rehearsal() }
 
-// olderCopy says what a rebuild does about another worker on this machine that has the actor.
-func olderCopy(plan life.Plan, needs engine.Needs) volume.Older {
-	switch {
-	case !plan.Final:
-		return volume.Rehearse
-	case plan.Why == life.Recovery:
-		return volume.Ignore
-	case plan.Why == life.Move && slices.ContainsFunc(needs.Held, func(h fds.Held) bool { return h.Writable && h.Locked }):
-		return volume.Insist
-	}
-	return volume.Await
-}
-
 // checkDevices refuses a new sandbox whose device numbers could make the actor lose data, or would be its own on another worker.
-func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
+func (in builder) checkDevices(needs engine.Needs, plan life.Plan, how restore.Strategy) error {
 	if in.Rehearsal() || needs.Devices.Root == 0 {
 		return nil
 	}
@@ -48,9 +34,7 @@ func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 		lost = lost || now.Overlays[dir] != 0 && now.Overlays[dir] != dev
 	}
 	// Another actor would have the volume's number too, and then placement has found no better worker.
-	// A move whose source has ended has nothing to go back to, and that source was on this machine.
-	elsewhere := plan.Why != life.Browse && (plan.Why != life.Move || !plan.Final)
-	if lost && now.Root == needs.Devices.Root && elsewhere && in.firstRefusal() {
+	if lost && now.Root == needs.Devices.Root && how.MayGoElsewhere && in.firstRefusal() {
 		return errors.New("another mount on this machine has one of the actor's device numbers")
 	}
 	if in.renumbered = lost || now.Root != needs.Devices.Root; in.renumbered {

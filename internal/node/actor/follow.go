@@ -92,7 +92,7 @@ func (f *following) next() (next *followed) {
 // keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the host is closed.
 func (h *Host) keepFollowing() {
 	for timers.Sleep(h.ctx, time.Second) == nil {
-		for a := h.following.next(); a != nil && h.wave.calm(); a = h.following.next() {
+		for a := h.following.next(); a != nil && h.wave.Calm(); a = h.following.next() {
 			began := time.Now()
 			fetched, err := h.follow(a.id)
 			wait := followSoonest

@@ -32,6 +32,7 @@ import (
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -97,8 +98,7 @@ type Host struct {
 	budget     *stage.Budget
 	scheduler  *sched.Scheduler
 	disk       disk
-	wave       *wave
-	loads      *loads
+	wave       *restore.Wave
 	following  following
 	shares     *share.Table
 	recoveries recoveries
@@ -137,10 +137,9 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		wave: newWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), trying: semaphore.NewWeighted(trialWidth),
+		wave: restore.NewWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), trying: semaphore.NewWeighted(trialWidth),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
-	h.loads = newLoads(h.wave)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
 		return nil, err

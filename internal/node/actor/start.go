@@ -9,10 +9,12 @@ import (
 	"os"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -59,10 +61,10 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 
 func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	began, from, b := time.Now(), plan.From, builder{in.parts}
-	giveWay := in.host.wave.hurry()
+	giveWay := in.host.wave.Hurry()
 	defer giveWay()
 	if plan.Why == life.Move {
-		defer in.host.wave.arrivals.blackout()()
+		defer in.host.wave.Blackout()()
 	}
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
@@ -82,20 +84,21 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return err
 	}
 	opened := time.Now()
-	if plan.Why == life.Browse {
-		return b.browse(ctx, plan, saved, helpers)
+	how := restore.Choose(plan, restore.ProfileOf(saved), wallclock.Now())
+	if how.Start == restore.FilesOnly {
+		return b.browse(ctx, plan, how, saved, helpers)
 	}
-	if err := b.build(ctx, plan, saved, helpers); err != nil {
+	if err := b.build(ctx, plan, how, saved, helpers); err != nil {
 		return err
 	}
 	if err := in.listen(); err != nil {
 		return fmt.Errorf("listen for the actor's requests: %w", err)
 	}
 	built := time.Now()
-	if from.Generation == 0 || from.Afresh {
+	if how.Start != restore.Processes {
 		var cmd engine.Command
 		var undos []command.Spec
-		if from.Afresh {
+		if how.Start == restore.Restart {
 			cmd, undos, err = b.restart(ctx, saved, from, plan.Head.CommandOf(from.Generation))
 		} else {
 			cmd, err = b.seed(ctx)
@@ -103,19 +106,19 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, undos, head) }
 		return err
 	}
-	if plan.Why == life.Recovery || plan.Head.Abandoned || plan.Head.RollbackID != 0 {
+	if how.Repeats {
 		in.tree.Repeat()
 	}
-	in.receiveConnections(plan)
-	if err := b.restore(ctx, saved, plan); err != nil {
+	in.receiveConnections(plan, how.Connections)
+	if err := b.restore(ctx, saved, from, how); err != nil {
 		in.blameConnections(plan, err)
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
-	if !in.Rehearsal() && plan.Why != life.Resume && wasHot(plan) {
+	if !in.Rehearsal() && how.ExpectsChurn {
 		in.tree.Expect(saved.NewPages)
 	}
-	if !in.Rehearsal() && needsFiles(saved) {
-		in.climbs = isHot(saved)
+	if !in.Rehearsal() && how.NeedsFiles() {
+		in.climbs = how.Climbs
 		b.fetchFiles(saved, began)
 	}
 	in.trials.restored = saved.State

@@ -77,7 +77,7 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	w.stocking.Lock()
 	defer w.stocking.Unlock()
 	// Actors that are being rebuilt stand still, and this one does not.
-	ctx = page.WithTurns(ctx, h.wave.yielder())
+	ctx = page.WithTurns(ctx, h.wave.Yielder())
 	endsRound := w.stocked // The first call is followed by a round in any case.
 	head, saved, err := w.cache.StockAll(ctx)
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
@@ -85,7 +85,7 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 		w.memory.update(ctx, saved, head.Spec.Memory)
 	}
 	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
-		h.wave.arrivals.awaitTurn(ctx, id)
+		h.wave.AwaitTurn(ctx, id)
 	}
 	return err
 }
@@ -213,7 +213,7 @@ func (w *warmCopy) topUp(ctx context.Context, saved *packstore.Generation) {
 // keep fetches, in the background, the warm copy of an actor that has just been suspended here.
 func (h *Host) keep(id string) {
 	w := h.warmCopyOf(id)
-	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(w.ctx, suspendedWidth), h.wave.yielder())))
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(w.ctx, suspendedWidth), h.wave.Yielder())))
 	h.mu.Lock()
 	w.stopKeeping = cancel
 	h.mu.Unlock()

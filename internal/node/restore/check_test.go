@@ -1,4 +1,4 @@
-package actor
+package restore
 
 import (
 	"testing"

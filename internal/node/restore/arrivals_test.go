@@ -1,4 +1,4 @@
-package actor
+package restore
 
 import (
 	"sync"
@@ -35,12 +35,12 @@ func TestMovesThatEndTheirRoundsTogetherStopInTurn(t *testing.T) {
 
 func TestARebuildThatHangsHoldsUpNoOtherMoveForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, began := newWave(), time.Now()
+		w, began := NewWave(), time.Now()
 		w.arrivals.awaitTurn(t.Context(), "a")
 		w.arrivals.awaitTurn(t.Context(), "a") // Its own turn is no obstacle.
 		w.arrivals.blackout()
 		for range 100 {
-			w.yielder()(t.Context())()
+			w.Yielder()(t.Context())()
 		}
 		if w.arrivals.awaitTurn(t.Context(), "b"); time.Since(began).Round(longestBlackout) != longestBlackout {
 			t.Errorf("it waited for %v", time.Since(began))

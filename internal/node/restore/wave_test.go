@@ -1,4 +1,4 @@
-package actor
+package restore
 
 import (
 	"runtime"
@@ -11,12 +11,12 @@ import (
 
 func TestThePiecesOfALoadGiveWayOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWave()
-		turn := w.yielder()
+		w := NewWave()
+		turn := w.Yielder()
 		yield := func() { turn(t.Context())() }
 		yield()
 		time.Sleep(time.Minute)
-		defer w.hurry()()
+		defer w.Hurry()()
 		began := time.Now()
 		for range 100 {
 			yield()
@@ -30,7 +30,7 @@ func TestThePiecesOfALoadGiveWayOnlyOnce(t *testing.T) {
 func TestLoadsLeaveAProcessorUnlessTheyWaitForADisk(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	synctest.Test(t, func(t *testing.T) {
-		ctx, began := newWave().forFiles()(t.Context()), time.Now()
+		ctx, began := NewWave().ForFiles()(t.Context()), time.Now()
 		for i, want := range []time.Duration{0, 0, 0, longestDecoding} {
 			if page.AwaitProcessor(ctx); time.Since(began) != want {
 				t.Errorf("decoder %d began after %v", i+1, time.Since(began))

@@ -1,0 +1,42 @@
+package restore
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/stet-run/stet/internal/engine"
+)
+
+// A worker loads the memory of at most maxOnDemand busy actors on demand at once. In a crowd that would only make each of them slow for longer.
+const maxOnDemand = 2
+
+// ForMemory gives the load of an actor's memory its place in the wave.
+func (w *Wave) ForMemory(ctx context.Context, s Strategy) context.Context {
+	return w.ranked(memoryDelay(s.RecentMemory))(ctx)
+}
+
+// Demand returns how to load an actor's memory while it runs, or nil if that is to be loaded first. The caller calls Ended.
+func (w *Wave) Demand(id string, s Strategy) *engine.Demand {
+	if _, failed := w.failed.LoadAndDelete(id); failed || s.Memory == Eager {
+		return nil
+	}
+	if s.Memory == Backfill {
+		return &engine.Demand{Least: 32 << 20, Turn: w.backfillTurn, WorkingSet: w.ranked(workingSetDelay), Bulk: w.backfill, Ended: func(error) {}}
+	}
+	if !w.onDemand.TryAcquire(1) {
+		return nil
+	}
+	ranked := w.ranked(memoryDelay(s.RecentMemory))
+	// Less than Least is loaded as quickly as it would be asked for.
+	d := &engine.Demand{Least: 64 << 20, Bulk: ranked, Ended: func(error) { w.onDemand.Release(1) }}
+	switch s.Memory {
+	case Waking:
+		d.Bulk = func(ctx context.Context) context.Context { return ranked(engine.Gently(ctx)) }
+	case Moving: // Less is loaded in about half a second, and the actor is then at full speed at once.
+		d.Least = uint64(runtime.GOMAXPROCS(0)) * 192 << 20
+	}
+	return d
+}
+
+// NoteFailure has the actor's next restore load everything first, and so report what is wrong.
+func (w *Wave) NoteFailure(id string) { w.failed.Store(id, nil) }
