@@ -59,7 +59,7 @@ func (m *meter) sample(s Status) {
 func (in *parts) MeterRelay(traffic func() (sent, received uint64)) { in.meter.relayed.Store(&traffic) }
 
 // Meter returns what the actor has used until now, or zero before Open. A later worker counts on from there.
-func (in *parts) Meter() heads.Meter {
+func (in *saver) Meter() heads.Meter {
 	reading := in.readMeter()
 	if reading.Epoch != 0 {
 		in.meter.keep(in.path(meterFile))
@@ -90,7 +90,7 @@ func (m *meter) keep(path string) {
 }
 
 // readMeter is Meter for a commit, which keeps the reading itself.
-func (in *parts) readMeter() heads.Meter {
+func (in *saver) readMeter() heads.Meter {
 	in.readStatus()
 	var link procfs.NetDevLine
 	_ = in.sandbox.InProc(func(dir string) error { // It fails only as the instance ends.

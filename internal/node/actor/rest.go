@@ -11,10 +11,7 @@ func (in *saver) Status() Status {
 	if in.ctx.Err() == nil {
 		in.resting()
 	}
-	follower := in.feed.Progress() // A commit resets this after the rest, so the two never both lack the newest cut.
-	s := in.readStatus()
-	s.FollowerAt, s.CutHolder, s.FollowerBytes = follower.At, follower.Holder, follower.Bytes
-	return s
+	return in.readStatus()
 }
 
 // resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.

@@ -190,7 +190,7 @@ var Bugs = []Bug{
 		"internal/snapshot/offer.go", "i < len(o.Packs) &&", "i < len(o.Packs)/2 &&",
 	}}},
 	{"provisional-shown-as-saved", judge.Fresh, history.Hot, times(4, "hot-both-fail"), []Edit{{
-		"internal/node/actor/rest.go", "follower.Bytes", "follower.Bytes; if follower.At.After(s.CutAt) { s.CutAt = follower.At }",
+		"internal/node/actor/parts.go", "follower.Bytes", "follower.Bytes; if follower.At.After(s.CutAt) { s.CutAt = follower.At }",
 	}}},
 	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
 		"internal/snapshot/provisional.go", "} else if note.Ref == (format.Ref{}) {", "} else if true {",
