@@ -15,6 +15,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Outbound rules by host name](outbound-by-name.md)
 - [A record to bill from](usage-feed.md)
 - [An instance's life as a state machine](instance-life.md)
+- [Saving as a state machine](save-machine.md)
 - [Units tested under a real systemd](packaging.md)
 
 ## Cuts and pauses
