@@ -131,7 +131,8 @@ type actor struct {
 	memory, disk int64
 	hot          bool
 	// stored says that its CutHolder has nothing to add to the store.
-	stored bool
+	stored  bool
+	cutWait cutWait
 	// needs is from the last report of its instance.
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
@@ -325,6 +326,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
 		a.failures, a.failedStarts, a.failedOn, a.badCommand, a.startedAt = 0, 0, nil, false, s.now
 		a.pace, a.homeless, a.offeredAt, a.resumed = working, false, 0, false
+		a.cutWait = cutWait{}
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

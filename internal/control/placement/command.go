@@ -248,6 +248,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 		return
 	}
 	c := s.finish(a)
+	a.cutWait.take(now, c, r.Outcome)
 	if r.Outcome != Unanswered {
 		delete(s.unseen, a)
 	}

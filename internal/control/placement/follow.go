@@ -130,7 +130,7 @@ func (s *Scheduler) prefer(need *need, a *actor, from *node) {
 	if need.warm, need.warmth = s.follower(a, from), failoverWarmth; a.hot {
 		need.warmth = hotWarmth
 	}
-	if n := s.cutHolder(a); n != nil && n.mayFollow() {
+	if n := s.cutHolder(a); n != nil && n.mayFollow() && s.canCommit(n) {
 		need.warm, need.warmth = n, hotWarmth
 	}
 }

@@ -7,7 +7,15 @@ import (
 
 // A hot actor's newest cut is on the worker that its owner reports, which for a while after a change of follower is the old one.
 // That worker is the first choice at a failover. If it is not to run the actor, it commits the cut before anyone else takes
-// the head. See journal/bugs/followers-cut-lost.md.
+// the head. While it lives and cannot, the actor waits. See journal/bugs/followers-cut-lost.md and a-passing-trouble-cost-the-followers-cut.md.
+
+const (
+	// cutPatience bounds that wait. With a lease before it and an adoption after it, the actor runs within a minute.
+	cutPatience, cutPoll = 15 * time.Second, 200 * time.Millisecond
+	// A holder without a cut refuses a Salvage just as one does whose lease has lapsed for a moment, or whose head has changed.
+	// So a refusal is believed only after cutRefusals.
+	cutRefusals = 3
+)
 
 // lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere.
 const lastFollowing = 30 * time.Second
@@ -36,25 +44,71 @@ func (s *Scheduler) noteCutHolder(a *actor, address string) {
 	n.cuts[a] = struct{}{}
 }
 
-// cutHolder returns the worker that may have a cut which the store lacks, and could commit it. It may be nil.
+// cutHolder returns the living worker that may have a cut which the store lacks, or nil.
+// A hot actor's follower counts even if no cut is reported: the owner's last report may be older than the cut.
 func (s *Scheduler) cutHolder(a *actor) *node {
-	if n := s.nodes[a.CutHolder]; !a.stored && n != nil && len(n.tenures) > 0 && s.answers(n.current) && !n.current.silent && n.Stalled == 0 {
-		return n
+	n := s.nodes[a.CutHolder]
+	if a.stored {
+		n = nil
 	}
-	return nil
+	if n == nil && a.hot {
+		n = s.nodes[a.Follower]
+	}
+	if n == nil || len(n.tenures) == 0 || n.Stalled >= expelAfter || a.cutWait.over() {
+		return nil
+	}
+	return n
 }
 
-// salvage has an actor's cut committed, if it needs that before its head goes to a worker or, with nil, to nobody.
-// It reports whether it has sent that command, which it does once. Precondition: the head's owner no longer runs the actor.
+// canCommit reports whether a worker is in a state to commit a cut now.
+func (s *Scheduler) canCommit(n *node) bool {
+	return s.answers(n.current) && !n.current.silent && !n.StoreAway && n.Stalled == 0
+}
+
+// salvage keeps an actor's head for the holder of its newest cut. It reports whether the head must not yet go to the worker to or,
+// if that is nil, to nobody: the holder has then been told to commit the cut, or is waited for.
+// Precondition: the head's owner no longer runs the actor.
 func (s *Scheduler) salvage(a *actor, h *Head, to *node) bool {
 	n := s.cutHolder(a)
-	if n == nil || n == to || n.StoreAway || h.Owner.Node == "" {
+	if n == nil || h.Owner.Node == "" || h.Owner.Node == n.Name {
 		return false
 	}
-	a.stored = true
-	s.dismiss(a, nil)
-	s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
+	a.cutWait.roundBegan = s.now
+	switch {
+	case !s.canCommit(n):
+		a.head, a.retryAt = nil, s.now+cutPoll
+		s.timers.Set(a, a.retryAt)
+	case n == to:
+		return false
+	default:
+		s.dismiss(a, nil)
+		s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
+	}
 	return true
+}
+
+// A cutWait is the account of an actor's wait for its cut's holder, since the actor last ran. Each round of the wait ends with
+// a read of the head, and is charged only if that read succeeds: an outage of the store is not held against the holder.
+type cutWait struct {
+	// roundBegan is 0 unless a round has yet to be charged.
+	roundBegan, charged time.Duration
+	// refusals counts the Salvages that were answered as stale.
+	refusals int
+}
+
+func (w *cutWait) over() bool { return w.charged >= cutPatience || w.refusals >= cutRefusals }
+
+// take notes the outcome of one of the actor's commands.
+func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {
+	switch {
+	case c.Kind == Salvage && outcome == Stale:
+		w.refusals++
+	case c.Kind == Read:
+		if outcome == Done && w.roundBegan != 0 {
+			w.charged += min(now, c.sent+time.Second) - w.roundBegan // A slower read has met an outage.
+		}
+		w.roundBegan = 0
+	}
 }
 
 // reliedOn returns the name of an actor whose newest cut is on a worker that is being drained, if the drain should wait for that.

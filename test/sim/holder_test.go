@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// A trouble befalls the holder of a cut, or the cluster, for a time.
+type trouble struct {
+	// passing is the longest for which it must cost no cut.
+	passing time.Duration
+	begin   func(s *Sim, holder *Worker, d time.Duration)
+}
+
+var holderTroubles = map[string]trouble{
+	"it stalls":              {3 * time.Second, func(_ *Sim, w *Worker, d time.Duration) { w.Pause(d) }},
+	"it is cut off":          {3 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.ControllersCutUntil, w.StoreCutUntil = s.now+d, s.now+d }},
+	"it has no controller":   {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.ControllersCutUntil = s.now + d }},
+	"it has no store":        {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.StoreCutUntil = s.now + d }},
+	"it takes no command":    {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.DeafUntil = s.now + d }},
+	"its disk stalls":        {12 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.DiskHungUntil = s.now + d }},
+	"a new leader misses it": {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.ControllersCutUntil = s.now + d; s.Elect(0) }},
+}
+
+// holderRoles are the reasons for which the holder commits the cut with or without running the actor.
+var holderRoles = []func(s *Sim, holder *Worker){
+	func(*Sim, *Worker) {},
+	func(s *Sim, w *Worker) { s.Cordon(w, true) },
+	func(_ *Sim, w *Worker) { w.Memory = ActorMemory / 2 },
+	func(s *Sim, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Suspend("a0") }) },
+}
+
+func between(r *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(r.Int64N(int64(most-least)))
+}
+
+func TestNoPassingTroubleCostsAFollowersCut(t *testing.T) {
+	for name, trouble := range holderTroubles {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds {
+				r := rand.New(rand.NewPCG(seed, 3))
+				s, owner, holder := streaming(seed)
+				s.Run(time.Second)
+				owner.Kill()
+				holderRoles[seed%4](s, holder)
+				s.Run(between(r, 0, 4*time.Second)) // The owner's lease has yet to end.
+				trouble.begin(s, holder, between(r, trouble.passing/2, trouble.passing))
+				s.Run(time.Minute)
+				if checkSettled(t, s, seed); s.Adoptions != 1 {
+					t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestAnOutageOfTheStoreOfAnyLengthCostsNoFollowersCut(t *testing.T) {
+	for seed := range *seeds {
+		r := rand.New(rand.NewPCG(seed, 3))
+		s, owner, holder := streaming(seed)
+		s.Run(time.Second)
+		owner.Kill()
+		holderRoles[seed%4](s, holder)
+		if seed%3 == 0 { // The outage begins while the holder is waited for.
+			holder.StoreCutUntil = s.now + time.Minute
+			s.Run(between(r, 6*time.Second, 12*time.Second))
+		}
+		s.StoreDownUntil = s.now + between(r, 5*time.Second, 90*time.Second)
+		holder.StoreCutUntil = s.StoreDownUntil + between(r, 0, 6*time.Second) // The holder is the last to find the store again.
+		s.Run(3 * time.Minute)
+		if checkSettled(t, s, seed); s.Adoptions != 1 {
+			t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+		}
+	}
+}
+
+func TestACutThatItsOwnerHasNotReportedIsCommitted(t *testing.T) {
+	s, owner, holder := streaming(1)
+	owner.instances["a0"].cutHolder = ""
+	owner.run.changed()
+	s.Run(time.Second)
+	owner.Kill()
+	s.Cordon(holder, true)
+	s.Run(time.Minute)
+	if checkSettled(t, s, 1); s.Adoptions != 1 {
+		t.Errorf("the cut that %s had is lost", holder.Name)
+	}
+}
+
+func TestALastingTroubleOfAFollowerLeavesAnActorItsMinute(t *testing.T) {
+	for name, trouble := range holderTroubles {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, owner, holder := streaming(seed)
+				s.Run(time.Second)
+				owner.Kill()
+				died := s.now
+				holderRoles[seed%3](s, holder)
+				s.Run(time.Duration(seed%5) * time.Second)
+				trouble.begin(s, holder, time.Hour)
+				if s.Run(died + time.Minute - s.now); len(s.Running("a0")) != 1 || len(s.Violations) > 0 {
+					t.Fatalf("seed %d: a minute after its host's death it runs on %v: %v", seed, s.Running("a0"), s.Violations)
+				}
+			}
+		})
+	}
+}
+
+func TestNothingWaitsForAFollowerThatIsGone(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, owner, holder := streaming(seed)
+		s.Run(time.Second)
+		holder.Kill()
+		s.Run(time.Duration(seed%3) * time.Second)
+		owner.Kill()
+		if s.Run(7 * time.Second); len(s.Running("a0")) != 1 {
+			t.Fatalf("seed %d: it does not run, although both leases have ended", seed)
+		}
+	}
+}
