@@ -90,10 +90,9 @@ func (w *Writer) apply(ctx context.Context, txn []change) error {
 	}
 }
 
-// isTooLarge knows the refusals of etcd and of gRPC below it.
+// isTooLarge knows the refusals of etcd and of gRPC below it. gRPC's code alone proves nothing: an overloaded server or proxy gives it too.
 func isTooLarge(err error) bool {
-	_, fromEtcd := errors.AsType[rpctypes.EtcdError](err) // Its lack of space has gRPC's code.
-	return errors.Is(err, rpctypes.ErrRequestTooLarge) || !fromEtcd && status.Code(err) == codes.ResourceExhausted
+	return errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "message larger than max")
 }
 
 // leaveOut turns the write of an actor's or a call's entry into a deletion, and reports whether c is of that kind.

@@ -1,12 +1,17 @@
 package index
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -49,6 +54,42 @@ func TestARecordThatEtcdRefusesIsLeftToItsHead(t *testing.T) {
 		if x.Complete || len(x.Actors) != 2 || slices.ContainsFunc(x.Actors, func(r placement.Record) bool { return r.ID == refused.ID }) {
 			t.Errorf("%s: complete is %v, with %d records", name, x.Complete, len(x.Actors))
 		}
+	}
+}
+
+// An overloaded refuses its first transaction, as gRPC's servers and proxies may.
+type overloaded struct {
+	clientv3.KV
+	refused bool
+}
+
+func (o *overloaded) Txn(ctx context.Context) clientv3.Txn {
+	if o.refused {
+		return o.KV.Txn(ctx)
+	}
+	o.refused = true
+	return refusedTxn{}
+}
+
+type refusedTxn struct{ clientv3.Txn }
+
+func (r refusedTxn) If(...clientv3.Cmp) clientv3.Txn  { return r }
+func (r refusedTxn) Then(...clientv3.Op) clientv3.Txn { return r }
+func (refusedTxn) Commit() (*clientv3.TxnResponse, error) {
+	return nil, status.Error(codes.ResourceExhausted, "server temporarily out of resources")
+}
+
+func TestAnOverloadOfEtcdDeletesNoRecord(t *testing.T) {
+	ctx, db := openAlone(t)
+	w, _ := leadWith(t, db)
+	write := []Write{Decision(placement.Write{Actor: secretRecord(1)})}
+	must(t, w.Commit(ctx, write))
+	db.etcd.KV = &overloaded{KV: db.etcd.KV}
+	if w.Commit(ctx, write) == nil {
+		t.Error("a write that etcd has refused has passed")
+	}
+	if _, x := leadWith(t, db); len(x.Actors) != 1 {
+		t.Errorf("%d records are left", len(x.Actors))
 	}
 }
 
