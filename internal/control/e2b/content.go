@@ -81,13 +81,13 @@ func (b sandbox) writeFile(ctx context.Context, p string, contents io.Reader, me
 			return err
 		}
 	}
-	if err := b.script(ctx, giveDirs, b.user, path.Dir(p)); err != nil {
+	if err := b.script(ctx, giveDirs, b.user, printfFormat(path.Dir(p))); err != nil {
 		return err
 	}
 	if err := asRoot.Upload(ctx, p, io.MultiReader(bytes.NewReader(head), contents), metadata); err != nil {
 		return err
 	}
-	return b.script(ctx, giveFile, b.user, p)
+	return b.script(ctx, giveFile, b.user, printfFormat(p))
 }
 
 // eachUpload calls write for the body, or for each file in its form. A path in the query wins, since only that is signed.

@@ -3,6 +3,7 @@ package e2b
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io/fs"
 	"path"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/host/fileop/program"
 )
 
 // maxLinks bounds the links of one listing that are followed, since each takes two calls.
@@ -33,11 +35,21 @@ func isDenied(err error) bool {
 	return connect.CodeOf(err) == connect.CodeFailedPrecondition && (strings.HasSuffix(err.Error(), "permission denied") || strings.HasSuffix(err.Error(), "not permitted"))
 }
 
-// These scripts give a user what that user has no right to make: the missing directories of a path, or a file.
+// These scripts give a user what that user has no right to make: the missing directories of a path, or a file. Their second argument is from [printfFormat].
 const (
-	giveDirs = `o=$1:$(id -g -- "$1"); make() { [ -d "$1/" ] || { make "${1%/*}" && mkdir -p "$1" && chown -- "$o" "$1"; }; }; make "$2"`
-	giveFile = `chown -- "$1:$(id -g -- "$1")" "$2"`
+	takePath = `p=$(printf "$2."); p=${p%.}; `
+	giveDirs = takePath + `o=$1:$(id -g -- "$1"); make() { [ -d "$1/" ] || { make "${1%/*}" && mkdir -p "$1" && chown -- "$o" "$1"; }; }; make "$p"`
+	giveFile = takePath + `chown -- "$1:$(id -g -- "$1")" "$p"`
 )
+
+// printfFormat returns what makes printf write the bytes that a file call's path stands for. No argument of a command can hold them all.
+func printfFormat(path string) string {
+	var format strings.Builder
+	for _, b := range []byte(program.Unescape(path)) {
+		fmt.Fprintf(&format, `\%03o`, b)
+	}
+	return format.String()
+}
 
 // script runs one as root, and returns once its work is saved.
 func (b sandbox) script(ctx context.Context, text string, args ...string) error {
@@ -61,8 +73,8 @@ func (b sandbox) script(ctx context.Context, text string, args ...string) error 
 
 // absolute resolves a path that may start in the user's home.
 func (b sandbox) absolute(ctx context.Context, p string) (string, error) {
-	if !utf8.ValidString(p) {
-		return "", invalid("invalid path %.80q: use UTF-8", p)
+	if !utf8.ValidString(p) || strings.ContainsRune(p, 0) {
+		return "", invalid("invalid path %.80q: use UTF-8 without NUL", p)
 	} else if path.IsAbs(p) {
 		return path.Clean(p), nil
 	} else if p == "~" || strings.HasPrefix(p, "~/") {
@@ -143,7 +155,7 @@ func (b sandbox) listDir(ctx context.Context, m *pb.Path) (*pb.Entries, error) {
 func (b sandbox) makeDirs(ctx context.Context, dir string) error {
 	err := b.filesOf(b.user).MakeDir(ctx, dir)
 	if isDenied(err) {
-		return b.script(ctx, giveDirs, b.user, dir)
+		return b.script(ctx, giveDirs, b.user, printfFormat(dir))
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/host/fileop/program"
 )
 
 // The output of Stat and List is a run of fields, each after its length in four bytes. The first two are the absolute
@@ -55,13 +56,17 @@ func (r *reader) field() []byte {
 
 func (r *reader) text() string { return strings.ToValidUTF8(string(r.field()), "\uFFFD") }
 
+// name is text for a field by which a caller tells things apart.
+func (r *reader) name() string { return program.Escape(r.field()) }
+
 // Parse passes each file in the output of a Stat or List to emit. The actor can make that output what it likes.
 func Parse(output []byte, emit func(*v1.File) error) error {
 	r := &reader{rest: output}
-	root, target := r.text(), r.text()
-	if r.garbled || len(root) > maxRoot {
+	asked, target := r.field(), r.name()
+	if r.garbled || len(asked) > maxRoot {
 		return ErrGarbled
 	}
+	root := program.Escape(asked)
 	if !slices.Contains(strings.Split(root, "/"), "..") { // After a link, that leads elsewhere than it seems to.
 		root = path.Clean(root)
 	}
@@ -87,14 +92,14 @@ func (r *reader) file(root string) (*v1.File, error) {
 		return nil, ErrGarbled
 	}
 	file := &v1.File{Type: cmp.Or(fileTypes[n.Mode&syscall.S_IFMT], "other"), Mode: uint32(n.Mode &^ syscall.S_IFMT), Size: n.Size, Inode: uint64(n.Inode)}
-	file.Path = cmp.Or(root+r.text(), "/")
+	file.Path = cmp.Or(root+r.name(), "/")
 	file.Name = path.Base(file.Path)
 	file.Owner = cmp.Or(r.text(), strconv.FormatInt(n.Owner, 10))
 	file.Group = cmp.Or(r.text(), strconv.FormatInt(n.Group, 10))
 	if modified := timestamppb.New(time.Unix(n.Seconds, n.Nanos)); modified.IsValid() {
 		file.Modified = modified
 	}
-	for name := r.text(); name != ""; name = r.text() {
+	for name := r.name(); name != ""; name = r.name() {
 		if file.Metadata == nil {
 			file.Metadata = map[string]string{}
 		}

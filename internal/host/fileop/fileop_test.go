@@ -86,6 +86,32 @@ func (h home) describe(op Op) (found []*v1.File) {
 	return found
 }
 
+func TestEveryListedPathLeadsToItsOwnFile(t *testing.T) {
+	h := newHome(t)
+	names := []string{"b\xe4r", "b\xf6r", "b\uFFFDr", "b\U0010FEE4r", "bär", "b\xc3", "\xed\xa0\x80"}
+	must(t, os.Mkdir(h.dir+"/d\xff", 0o700))
+	for _, name := range names {
+		must(t, os.WriteFile(h.dir+"/d\xff/"+name, []byte(name), 0o600))
+	}
+	dir := h.describe(Op{List, ".", "1"})[0].Path
+	var read []string
+	for _, f := range h.describe(Op{List, dir, "1"}) {
+		content, err := h.run(Op{Read, f.Path, ""}, "")
+		must(t, err)
+		read = append(read, string(content))
+		for _, op := range []Op{{Write, f.Path, ""}, {Rename, f.Path, f.Path + "2"}, {Remove, f.Path + "2", ""}} {
+			_, err = h.run(op, "")
+			must(t, err)
+		}
+	}
+	slices.Sort(names)
+	slices.Sort(read)
+	if !slices.Equal(read, names) {
+		t.Errorf("the listed paths lead to %q", read)
+	}
+	must(t, os.Remove(h.dir+"/d\xff"))
+}
+
 func TestOperations(t *testing.T) {
 	const tree = `mkdir -p d/e; printf old >f; printf in >d/e/g; ln -s f link; ln -s d dirlink; ln -s d/new dangling; ln -s loop loop; mkfifo pipe`
 	for _, c := range []struct {
@@ -166,7 +192,7 @@ func TestDescriptions(t *testing.T) {
 			t.Errorf("%s is %v", link, f)
 		}
 	}
-	for depth, want := range map[string]string{"1": "a\n\uFFFD e f", "2": "a\n\uFFFD e e/deep f"} {
+	for depth, want := range map[string]string{"1": "a\n\U0010FEFF e f", "2": "a\n\U0010FEFF e e/deep f"} {
 		var names []string
 		for _, f := range h.describe(Op{List, "up", depth}) {
 			if names = append(names, strings.TrimPrefix(f.Path, h.dir+"/up/")); (f.Name == "f") != (len(f.Metadata) == 2) {

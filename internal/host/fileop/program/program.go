@@ -80,8 +80,9 @@ func run(kind, path, arg string) (err error) {
 	return syscall.ENOSYS
 }
 
-// expand replaces a leading ~ with the user's home.
+// expand returns the bytes that a caller's path stands for, with the user's home in place of a leading ~.
 func expand(path string) (string, error) {
+	path = Unescape(path)
 	if path != "~" && !hasPrefix(path, "~/") {
 		return path, nil
 	}
