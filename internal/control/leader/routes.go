@@ -15,8 +15,10 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/e2b/address"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -148,15 +150,33 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 			res.Rest = string(placement.StatePending)
 		}
 		if req.Msg.Reader && err == nil {
-			rs.t.look(func(now time.Duration) { res.Reader, err = rs.t.sched.Reader(now) })
-			if err != nil {
-				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
-			} else if caller.Of(ctx).Role != pki.Gateway {
+			res.Reader, err = rs.reader(ctx, v)
+			if err == nil && caller.Of(ctx).Role != pki.Gateway {
 				rs.t.Heads.lend(ctx, v.ID, res.Reader)
 			}
 		}
 	}
 	return connect.NewResponse(res), err
+}
+
+// reader returns the address of a worker that can open an actor's saved files. It waits for one that restarts, or has yet to find this leader.
+func (rs Routes) reader(ctx context.Context, v placement.View) (address string, err error) {
+	for began := time.Now(); ; {
+		var expected bool
+		rs.t.look(func(now time.Duration) {
+			address, err = rs.t.sched.Reader(now)
+			expected = err != nil && rs.t.sched.ExpectsWorker(now)
+		})
+		if err == nil {
+			return address, nil
+		}
+		if !expected || time.Since(began) > 2*lease.TTL {
+			return "", rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
+		}
+		if err := timers.Sleep(ctx, again); err != nil {
+			return "", err
+		}
+	}
 }
 
 // waitsToRun reports whether no start of an actor is under way that is worth waiting for.

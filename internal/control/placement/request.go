@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/lease"
 )
 
 type requestKind int
@@ -56,6 +57,12 @@ func (s *Scheduler) awaitsFirstNode(a *actor) bool {
 	}
 	a.awaitsUntil = cmp.Or(a.awaitsUntil, s.now+patience)
 	return s.now < a.awaitsUntil
+}
+
+// ExpectsWorker reports whether a call for which no worker fits should ask again. A new leader may lack even the workers' names.
+func (s *Scheduler) ExpectsWorker(now time.Duration) bool {
+	s.now = now
+	return s.mayReturn("") || now < s.began+lease.TTL
 }
 
 // mayReturn reports whether the named worker, or any if the name is empty, has missed a heartbeat or has
