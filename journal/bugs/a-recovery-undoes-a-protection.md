@@ -11,6 +11,8 @@
 
 The testers' scripts pass with the fixes.
 
-**Left.** An actor that moves, or whose worker restarts, between the recovery and the leader's look at its head has its old limits until that look. `TestKnownAMoveJustAfterARecoveryTakesOlderRules` shows the first. A read of the head by the leader before each move would close that; it was not built.
+Two more ways were closed later. The target of a move took its limits from the recovered head, so the leader now reads and mends a head before each move (`TestAMoveJustAfterARecoveryKeepsItsRules`).
+A restarted worker had forgotten which update its instance's limits were from, so that is now kept in the instance's directory (`TestOnlyAHeadThatARecoveryHasTakenBackHasOlderLimits`).
+A leader that cannot read the head in 2 s lets the move go on: to refuse would tie drains to the controllers' link to the store.
 
-**Cost.** The admin must share such a template again, also one whose last update had failed. The first start of an actor whose update was lost takes a read and a swap more.
+**Cost.** Each move takes one more read. The admin must share such a template again, also one whose last update had failed. The first start of an actor whose update was lost takes a read and a swap more.

@@ -67,6 +67,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	if c.Kind == placement.Prepare || c.Kind == placement.Start {
 		keys = d.t.Heads.ringOf(ctx, c.ID)
 	} else if c.ToAddress != "" {
+		d.mendBeforeMove(ctx, c.ID)
 		defer d.t.Heads.lendToTarget(ctx, c.ID, c.ToAddress)()
 	}
 	switch c.Kind {
@@ -97,6 +98,14 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	return placement.Result{
 		Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, TargetAway: res.Msg.TargetAway, Report: reportOf(res.Msg.Report),
 	}
+}
+
+// mendBeforeMove puts back the updates that a recovery has taken out of a head, from which the target takes the actor's limits and rules.
+// A leader that cannot read the head holds up no move: [Heads.applyLimits] then follows.
+func (d dispatcher) mendBeforeMove(ctx context.Context, id string) {
+	ctx, cancel := context.WithTimeout(ctx, lendTimeout)
+	defer cancel()
+	_, _ = d.readHead(ctx, id)
 }
 
 func reportOf(r *v1.Report) *placement.Report {

@@ -20,6 +20,15 @@ import (
 // limitsFile has the limits of an instance that has been given others than those in its record.
 const limitsFile = "limits.json"
 
+// sourceFile has their [limitsSource], so that the next worker takes no older ones from a recovered head either.
+const sourceFile = "limits-source.json"
+
+// A limitsSource names the head that an instance's limits are from, by its last update, if any, and its last recovery.
+type limitsSource struct {
+	Update   string `json:"update"`
+	Recovery string `json:"recovery"`
+}
+
 // A sizing is the limits that a user can change while an instance runs. See journal/restart-and-update.md.
 type sizing struct {
 	// reading is held from a read of the head until its limits apply, so that no older ones follow.
@@ -31,16 +40,36 @@ type sizing struct {
 	member   *share.Member
 	wanted   share.Limits
 	outbound *spec.Outbound
-	// update is the last in the head that those are from, if any, and recovery is that head's.
-	update, recovery string
+	source   limitsSource
 }
 
-// noteSource takes the head whose limits the instance has.
-func (s *sizing) noteSource(h heads.Head) {
+// noteSource takes the head whose limits the instance has, and keeps that in file.
+func (s *sizing) noteSource(file string, h heads.Head) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.update, s.recovery = "", h.Recovery; len(h.Updates) > 0 {
-		s.update = h.Updates[len(h.Updates)-1]
+	source := limitsSource{Recovery: h.Recovery}
+	if len(h.Updates) > 0 {
+		source.Update = h.Updates[len(h.Updates)-1]
+	}
+	if source != s.source {
+		s.source = source
+		_ = statefile.Save(file, source) // Without the file, the next worker relies on the leader to mend a recovered head.
+	}
+}
+
+// firstSource takes the head under which the instance begins to be saved, unless a Resize or an earlier worker has noted another.
+func (s *sizing) firstSource(file string, h heads.Head) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	source, err := statefile.Load[limitsSource](file)
+	s.mu.Lock()
+	if err == nil && s.source.Update == "" {
+		s.source = source
+	}
+	noted := s.source.Update != ""
+	s.mu.Unlock()
+	if !noted {
+		s.noteSource(file, h)
 	}
 }
 
@@ -48,7 +77,7 @@ func (s *sizing) noteSource(h heads.Head) {
 func (s *sizing) newerThan(h heads.Head) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.update != "" && h.Recovery != s.recovery && !slices.Contains(h.Updates, s.update)
+	return s.source.Update != "" && h.Recovery != s.source.Recovery && !slices.Contains(h.Updates, s.source.Update)
 }
 
 // surplus returns how much of its present limit an instance needs beyond the wanted one.
@@ -86,7 +115,7 @@ func (in *parts) resizeUnless(ctx context.Context, outdated func(heads.Head) boo
 	} else if outdated(head) {
 		return nil
 	}
-	in.sizing.noteSource(head)
+	in.sizing.noteSource(in.path(sourceFile), head)
 	return in.resize(head.Spec)
 }
 
@@ -130,10 +159,7 @@ func (in *parts) approach(wanted int64) error {
 // keepLimits finishes a change that was left half done: by an actor that had grown meanwhile, or by a leader that died.
 func (in *saver) keepLimits() {
 	const every, patience = 2 * time.Second, 5 * time.Second
-	if in.sizing.reading.Lock(); in.sizing.update == "" { // Or else a Resize has come first.
-		in.sizing.noteSource(in.writer.Load().Head())
-	}
-	in.sizing.reading.Unlock()
+	in.sizing.firstSource(in.path(sourceFile), in.writer.Load().Head())
 	for seen := (spec.Actor{}); timers.Sleep(in.ctx, every) == nil; {
 		in.sizing.mu.Lock()
 		wanted, outbound := in.sizing.wanted, in.sizing.outbound

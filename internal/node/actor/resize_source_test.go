@@ -7,8 +7,10 @@ import (
 )
 
 func TestOnlyAHeadThatARecoveryHasTakenBackHasOlderLimits(t *testing.T) {
-	var s sizing
-	s.noteSource(heads.Head{Updates: []string{"a", "b"}})
+	var s, restarted sizing
+	file := t.TempDir() + "/" + sourceFile
+	s.noteSource(file, heads.Head{Updates: []string{"a", "b"}})
+	restarted.firstSource(file, heads.Head{Recovery: "r", Updates: []string{"a"}})
 	for name, c := range map[string]struct {
 		head  heads.Head
 		older bool
@@ -18,7 +20,7 @@ func TestOnlyAHeadThatARecoveryHasTakenBackHasOlderLimits(t *testing.T) {
 		"recovered whole and updated": {heads.Head{Recovery: "r", Updates: []string{"a", "b", "c"}}, false},
 		"written by version 5":        {heads.Head{}, false},
 	} {
-		if s.newerThan(c.head) != c.older {
+		if s.newerThan(c.head) != c.older || restarted.newerThan(c.head) != c.older {
 			t.Errorf("%s: want %v", name, c.older)
 		}
 	}
