@@ -8,5 +8,9 @@ func (t *Tree) Outlook(program *Session) (jobs.Outlook, error) {
 	if err != nil {
 		return jobs.Outlook{HasJob: true}, err
 	}
-	return jobs.Look(jobs.Actor{Pids: pids, Init: t.config.Sandbox.Pid(), Program: program.pid, ClockOffset: t.describe(alone).ClockOffset}), nil
+	actor := jobs.Actor{Pids: pids, Init: t.config.Sandbox.Pid(), ClockOffset: t.describe(alone).ClockOffset}
+	if program != nil {
+		actor.Program = program.pid
+	}
+	return jobs.Look(actor), nil
 }

@@ -19,6 +19,6 @@
 
 **Cost.** As at E2B, `server &` without a redirection now holds its command until the timeout, and a background command is killed at its timeout. A sandbox has one more process, and its creation one more file call. A write over a file is made twice, and as at E2B a reader can see a mixture.
 
-**Left.** `kill -9 -1` as root still ends a sandbox. A worker that is not upgraded ignores both new settings.
+**Left.** `kill -9 -1` as root ended a sandbox [until later](killing-shells-ended-a-sandbox.md). A worker that is not upgraded ignores both new settings.
 
 **Tests.** `commands`, `cleanup` and `copy` of `TestProtocol`; `TestACreationInDoubtIsNotRepeated`.

@@ -86,9 +86,13 @@ func testCleanUp(c *localtest.Cluster, u user) {
 	for range 2 { // The second round runs only if the sandbox has outlived the first.
 		c.Run("exec", "cleanup/"+u.actor(), "--", "/bin/bash", "-c", `PATH=/usr/bin:/bin; cd /proc
 			for pid in $(grep -lsxE 'sleep|sh' [0-9]*/comm | cut -d/ -f1); do kill -9 $pid; done
-			kill -TERM -1; true`)
+			kill -TERM -1; kill -9 -1; true`)
 	}
-	c.Run("checkpoint", "cleanup/"+u.actor())
+	for _, verb := range []string{"checkpoint", "suspend", "resume", "restart"} { // The sandbox has no process but init.
+		c.Run(verb, "cleanup/"+u.actor())
+	}
+	u.want("POST /files?path=/opt/d%F4%8F%BB%A4/f", "", 200, `"name":"f"`) // The user may not make that directory, whose name is in Latin-1.
+	c.Run("exec", "cleanup/"+u.actor(), "--", "/bin/sh", "-c", `PATH=/usr/bin:/bin; cd /opt/d$(printf '\344') && test "$(stat -c %U . f | uniq)" = user`)
 }
 
 func testACopysOwnSettings(c *localtest.Cluster, u user) {

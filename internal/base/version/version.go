@@ -93,6 +93,9 @@ const UnsentExits Version = 7
 // FilesAside is the first version in which a forced stop keeps the files of an actor that it cannot save.
 const FilesAside Version = 7
 
+// InitAlone is the first version whose actors may have no program, and so cuts without a process but init.
+const InitAlone Version = 7
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

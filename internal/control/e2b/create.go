@@ -31,9 +31,6 @@ const (
 	maxForks                 = 100
 )
 
-// keepAliveScript is a sandbox's program. It waits on a pipe of its own, and outlives a clean-up of shells or of sleep.
-const keepAliveScript = `trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done`
-
 // addUser makes the default user, unless there is one, and lets it use sudo.
 const addUser = `if ! grep -qs ^user: /etc/passwd; then
 	id=1000
@@ -171,7 +168,7 @@ func (t tenant) launch(ctx context.Context, template string, req *v1.ForkRequest
 		}
 	}
 	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{
-		Name: req.NewName, Image: image, Entrypoint: new(""), Args: []string{"/bin/sh", "-c", keepAliveScript}, Env: req.Env, Labels: req.Labels,
+		Name: req.NewName, Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Env: req.Env, Labels: req.Labels,
 		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
 	}})
 }

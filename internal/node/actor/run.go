@@ -66,6 +66,9 @@ func (in *saver) saveWith(writer *snapshot.Writer) {
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
 func (in *Instance) watchProgram() {
 	main := in.tree.Session(mainSession)
+	if main == nil { // The actor has no program, and never exits.
+		return
+	}
 	main.Through(command.Spooled(in.logs))
 	drained := make(chan struct{})
 	go func() {

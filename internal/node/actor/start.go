@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/command"
@@ -144,7 +146,10 @@ func (in *Instance) removeDrafts(ctx context.Context, undos []command.Spec) {
 // launch starts the actor's program. After a restart it first removes what that has cut short.
 func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []command.Spec, head heads.Head) error {
 	in.removeDrafts(ctx, undos)
-	_, err := in.tree.Spawn(ctx, mainSession, cmd)
+	var err error
+	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.InitAlone || !spec.IsNoProgram(cmd.Args) {
+		_, err = in.tree.Spawn(ctx, mainSession, cmd)
+	}
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
 		return builder{in.parts}.blame(ctx, err)
 	} else if err != nil {
@@ -198,6 +203,7 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 func (in *Instance) markRunning() error {
 	go in.watchProgram()
 	in.host.disk.add(in.parts)
+	in.record.InitAlone = in.tree.Session(mainSession) == nil
 	in.record.Started, in.record.SinceBoot = time.Now(), fence.Now()
 	in.updateStatus(func(s *Status) { s.Started = in.record.Started })
 	data, err := json.Marshal(in.record)
