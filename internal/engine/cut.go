@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -76,7 +77,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		plan := checkpoint.Next(time.Now(), last)
 		switch last = (policy.Outcome{Err: plan.Err}); plan.Action {
 		case policy.BeginBurst:
-			if last.Err = t.Loaded(ctx); last.Err == nil {
+			if last.Err = errors.Join(t.Loaded(ctx), t.config.Sandbox.Cgroup().CheckFit()); last.Err == nil {
 				c = t.beginBurst(bound, checkpoint, o, plan)
 			}
 		case policy.Attempt:

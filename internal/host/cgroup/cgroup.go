@@ -25,7 +25,7 @@ const removeTimeout = 30 * time.Second
 
 // Limits bound a group. Zero is no limit.
 type Limits struct {
-	Memory int64 // bytes, page cache included
+	Memory int64 // bytes, page cache and swap included
 	Pids   int   // processes and threads
 	// Extra is added to Memory. See [Group.Extend].
 	Extra int64 `json:",omitempty"`
@@ -76,7 +76,7 @@ func (p Paths) limitSockets(memory int64) error {
 	return nil
 }
 
-// Open returns the existing group at p, and takes back any headroom, boost or throttle that an
+// Open returns the existing group at p, and takes back any headroom, swap, boost or throttle that an
 // earlier process left it.
 func Open(p Paths, l Limits) (*Group, error) {
 	g := &Group{paths: p, limits: l}
@@ -85,7 +85,7 @@ func Open(p Paths, l Limits) (*Group, error) {
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}
-	return g, nil
+	return g, g.closeSwap()
 }
 
 // UnifiedPath returns the group's directory in the unified hierarchy.
@@ -105,9 +105,16 @@ func (g *Group) CPUTime() (time.Duration, error) {
 	return time.Duration(n) * time.Microsecond, err
 }
 
-// MemoryUsage returns the bytes charged to the group, page cache included.
+// MemoryUsage returns the bytes charged to the group, page cache and swap included.
 func (g *Group) MemoryUsage() (int64, error) {
-	return readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
+	usage, err := readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
+	if slots, _ := readNumber(g.paths.Memory, g.memoryFile("memory.memsw.usage_in_bytes", "memory.swap.current")); slots == 0 {
+		return usage, err // A kernel without swap lacks those files.
+	} else if g.paths.Memory != g.paths.Unified {
+		return slots, nil
+	}
+	stat, statErr := readStat(g.paths.Memory)
+	return usage + g.swapped(stat), errors.Join(err, statErr)
 }
 
 // OOMKills counts the processes that were killed for want of memory.
@@ -146,6 +153,10 @@ func (g *Group) Limits() Limits {
 
 // Resize changes the limit on memory. If the group holds more, version 1 refuses that, and version 2 kills.
 func (g *Group) Resize(memory int64) error {
+	return errors.Join(g.resize(memory), g.closeSwap())
+}
+
+func (g *Group) resize(memory int64) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := g.limitLocked(memory); err != nil {
@@ -184,8 +195,11 @@ func (g *Group) limitLocked(memory int64) error {
 	if memory == 0 {
 		return nil
 	}
-	file := g.memoryFile("memory.limit_in_bytes", "memory.max")
-	return write(g.paths.Memory, file, strconv.FormatInt(memory+g.limits.Extra+g.headroom, 10))
+	bytes := memory + g.limits.Extra + g.headroom
+	if g.paths.Memory != g.paths.Unified {
+		return g.paths.setLegacyLimits(bytes)
+	}
+	return write(g.paths.Memory, "memory.max", strconv.FormatInt(bytes, 10))
 }
 
 func (g *Group) memoryFile(v1, v2 string) string {

@@ -71,7 +71,6 @@ func populate(t *testing.T, l Limits) (*Group, *exec.Cmd) {
 }
 
 func TestLifeOfAGroup(t *testing.T) {
-	const mib = 1 << 20
 	limits := Limits{Memory: 64 * mib, Pids: 5}
 	g, cmd := populate(t, limits)
 	pids, err1 := g.Procs()

@@ -98,7 +98,8 @@ func (w *OOMWatch) limitMet() int64 {
 		return count
 	}
 	count, _ := readNumber(p.Memory, "memory.failcnt")
-	return count
+	withSwap, _ := readNumber(p.Memory, "memory.memsw.failcnt")
+	return count + withSwap
 }
 
 // Look returns the kills since the last look. They should be a few seconds apart at most.

@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -9,7 +10,7 @@ import (
 
 // Resident tells of a group's memory. The kernel may be a few MiB behind.
 type Resident struct {
-	// Private and Shared are the bytes of anonymous and of shared memory that are charged to it.
+	// Private and Shared are the bytes of anonymous and of shared memory that are charged to it. All that is in swap counts as Private.
 	Private, Shared int64
 	// Freed is the part of Private that is under MADV_FREE.
 	Freed int64
@@ -21,21 +22,22 @@ type Resident struct {
 
 // Resident reads the group's statistics of memory.
 func (g *Group) Resident() (r Resident, err error) {
-	text, err := os.ReadFile(filepath.Join(g.paths.Memory, "memory.stat"))
-	var active, inactive, locked int64
-	fields := map[string]*int64{
-		g.memoryFile("rss", "anon"): &r.Private, "shmem": &r.Shared, "pgfault": &r.Faults,
-		"active_anon": &active, "inactive_anon": &inactive, "unevictable": &locked,
-	}
-	for line := range strings.Lines(string(text)) {
-		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if to := fields[key]; to != nil && err == nil {
-			*to, err = strconv.ParseInt(value, 10, 64)
-		}
-	}
-	r.Freed = max(0, r.Private+r.Shared-active-inactive-locked) // Such pages are on the lists of files.
+	stat, err := readStat(g.paths.Memory)
+	r.Private, r.Shared, r.Faults = stat[g.memoryFile("rss", "anon")], stat["shmem"], stat["pgfault"]
+	r.Freed = max(0, r.Private+r.Shared-stat["active_anon"]-stat["inactive_anon"]-stat["unevictable"]) // Such pages are on the lists of files.
+	r.Private += g.swapped(stat)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r.Limit, r.Extra = g.limits.Memory+g.limits.Extra, g.limits.Extra
 	return r, err
+}
+
+func readStat(dir string) (map[string]int64, error) {
+	text, err := os.ReadFile(filepath.Join(dir, "memory.stat"))
+	stat := make(map[string]int64, bytes.Count(text, []byte("\n")))
+	for line := range strings.Lines(string(text)) {
+		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		stat[key], _ = strconv.ParseInt(value, 10, 64) // Each line has a number.
+	}
+	return stat, err
 }

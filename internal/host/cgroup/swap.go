@@ -1,0 +1,130 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"sync"
+)
+
+// A group's limit covers its memory and its swap together. All that it holds then fits in memory, so that reading its
+// pages back, as a cut does, can cost no process, and a host without swap can restore it. See journal/swap.md.
+//
+// Version 1 has a limit on that sum. Version 2 has only one on each part, so there pages go to swap only under
+// [Group.AllowSwap], and [Group.EnforceLimit] keeps the group from filling the room that they leave.
+
+const (
+	legacyLimit, legacySumLimit = "memory.limit_in_bytes", "memory.memsw.limit_in_bytes"
+	// statLag is by how much the kernel's statistics may be out.
+	statLag = 8 << 20
+)
+
+// setLegacyLimits keeps the limit on memory at or below that on the sum, as the kernel demands. A failure leaves both as they were.
+func (p Paths) setLegacyLimits(bytes int64) error {
+	value := strconv.FormatInt(bytes, 10)
+	sum, err := readNumber(p.Memory, legacySumLimit)
+	if errors.Is(err, fs.ErrNotExist) { // The kernel has no swap.
+		return write(p.Memory, legacyLimit, value)
+	} else if err != nil {
+		return err
+	} else if bytes >= sum {
+		return errors.Join(write(p.Memory, legacySumLimit, value), write(p.Memory, legacyLimit, value))
+	}
+	before, err := readNumber(p.Memory, legacyLimit)
+	if err == nil {
+		err = write(p.Memory, legacyLimit, value)
+	}
+	if err != nil {
+		return err
+	}
+	err = write(p.Memory, legacySumLimit, value)
+	if err == nil || sum != before { // An earlier release has let this group outgrow its limit into swap.
+		return nil
+	}
+	return errors.Join(err, write(p.Memory, legacyLimit, strconv.FormatInt(before, 10)))
+}
+
+// limitSwap is for version 2. It takes no page back from swap.
+func (g *Group) limitSwap(bytes int64) error {
+	if g.paths.Memory != g.paths.Unified || g.Limits().Memory == 0 {
+		return nil
+	}
+	err := write(g.paths.Memory, "memory.swap.max", strconv.FormatInt(bytes, 10))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The kernel has no swap.
+		return fmt.Errorf("limit swap: %w", err)
+	}
+	return nil
+}
+
+// closeSwap passes over a group that an earlier release has let outgrow its limit, and that would die without more swap.
+func (g *Group) closeSwap() error {
+	if g.CheckFit() != nil {
+		return nil //nolint:nilerr // Each cut reports that.
+	}
+	return g.limitSwap(0)
+}
+
+// AllowSwap lets the group's pages go to swap until end, for a caller that is about to page them out. They stay there
+// afterwards, and count towards the limit. Calls must not overlap.
+func (g *Group) AllowSwap() (end func() error, err error) {
+	return sync.OnceValue(func() error { return g.limitSwap(0) }), g.limitSwap(g.Limits().Memory)
+}
+
+// swapped returns the bytes that the group has in swap alone, given its memory.stat.
+func (g *Group) swapped(stat map[string]int64) int64 {
+	if g.paths.Memory != g.paths.Unified {
+		return stat["swap"]
+	}
+	slots, _ := readNumber(g.paths.Memory, "memory.swap.current") // A kernel without swap lacks the file.
+	return max(0, slots-stat["swapcached"])
+}
+
+// overdraftLocked returns by how much a group with pages in swap would pass its limit with them in memory, and what it cannot give up there now.
+func (g *Group) overdraftLocked() (excess, resident int64) {
+	if g.limits.Memory == 0 {
+		return 0, 0
+	}
+	limit := g.limits.Memory + g.limits.Extra + g.headroom
+	if g.paths.Memory == g.paths.Unified {
+		if slots, _ := readNumber(g.paths.Memory, "memory.swap.current"); slots == 0 {
+			return 0, 0
+		}
+	} else if sum, _ := readNumber(g.paths.Memory, "memory.memsw.usage_in_bytes"); sum <= limit {
+		return 0, 0
+	}
+	stat, _ := readStat(g.paths.Memory) // These fail only as the group ends.
+	usage, _ := readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
+	resident = usage - stat["active_file"] - stat["inactive_file"] - stat["slab_reclaimable"]
+	return max(0, resident+g.swapped(stat)-limit), resident
+}
+
+// CheckFit returns an error if reading the group's pages back from swap would take it over its limit.
+func (g *Group) CheckFit() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if excess, _ := g.overdraftLocked(); excess > 0 {
+		return fmt.Errorf("with what it has in swap, it holds %d MiB more than its limit: raise its --memory", (excess-1)>>20+1)
+	}
+	return nil
+}
+
+// EnforceLimit has the kernel kill a process, as at its own limit, if a group of version 2 has outgrown the limit on the sum.
+// It spares a group whose swap is open: under [Group.AllowSwap], or because an earlier release has let it outgrow its limit.
+func (g *Group) EnforceLimit() error {
+	if g.paths.Memory != g.paths.Unified {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	excess, resident := g.overdraftLocked()
+	if min(excess, resident) <= statLag {
+		return nil
+	}
+	if open, err := readNumber(g.paths.Memory, "memory.swap.max"); open != 0 || err != nil {
+		return nil //nolint:nilerr // No limit reads as "max".
+	}
+	// The write returns once the group fits, which takes a kill.
+	err := write(g.paths.Memory, "memory.max", strconv.FormatInt(resident-statLag/8, 10))
+	return errors.Join(err, g.limitLocked(g.limits.Memory))
+}
