@@ -55,6 +55,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A fleet with several kinds of processor](processor-kinds.md)
 - [Root inside, nobody outside](user-namespace.md)
 - [Sandboxes inside an actor](nested-sandboxes.md)
+- [A tmpfs on the volume](tmpfs-on-the-volume.md)
 - [Showing an actor its own limits](own-share.md)
 
 ## Volumes and images

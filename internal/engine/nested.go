@@ -14,12 +14,14 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/broker"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/procstat"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -56,6 +58,24 @@ func HasNesting(f Features) bool { return slices.Contains(f.VDSO, nesting) }
 
 func (s *state) nests() bool {
 	return s.Tasks.Nested != nil || s.Mounts != nil || s.Tasks.Landlock != nil
+}
+
+// collectTmpfsDirs starts the collector. In a new sandbox it waits for a restore or a command, as the volume's directories have no mounts yet.
+func (t *Tree) collectTmpfsDirs() {
+	if CanNest() != nil {
+		return
+	}
+	go t.tmpfsDirs.Run(t.ctx, func(step func() error) error {
+		if err := t.streams.enter(t.ctx); err != nil {
+			return err
+		}
+		defer t.streams.leave()
+		// Close opens the gate after it has killed a restored tree, whose mounts have ended although its files are still wanted.
+		return script.Steps(t.ctx.Err, t.checkRunnable, step)
+	})
+	if children, _ := hostproc.Children(t.config.Sandbox.Pid()); len(children) > 0 { // An init that has gone has none.
+		t.tmpfsDirs.Wake()
+	}
 }
 
 // surveyNested comes first in a capture.

@@ -78,6 +78,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 		d.Ended(nil)
 	}
 	t.hold(p)
+	t.tmpfsDirs.Wake()
 	go t.endHeadStarts()
 	return nil
 }

@@ -85,6 +85,9 @@ func (t *Tree) Spawn(ctx context.Context, id string, c Command) (session *Sessio
 		}
 		return nil
 	})
+	if err == nil {
+		t.tmpfsDirs.Wake() // The actor may have begun again from its files alone.
+	}
 	return session, err
 }
 

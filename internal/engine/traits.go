@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/shape"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A restore makes each process's state with all of init's rights, but for namespaces, Landlock domains and debuggers: those have to
@@ -115,7 +116,7 @@ func (h shaper) place(path string) shape.Context {
 			}
 		}
 	}
-	for _, top := range []string{"/proc", "/sys", "/run/stet", "/dev/mqueue", "/dev/pts", "/dev/shm", "/dev"} {
+	for _, top := range []string{sandbox.TmpfsDirs, "/proc", "/sys", "/run/stet", "/dev/mqueue", "/dev/pts", "/dev/shm", "/dev"} {
 		if strings.HasPrefix(path, top) {
 			return shape.With(c, top)
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/engine/procstat"
@@ -95,6 +96,7 @@ type Tree struct {
 
 	favored sync.Map // Has the host's id of each session that has a head start.
 
+	tmpfsDirs *mounts.Collector
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
@@ -137,13 +139,14 @@ func Attach(c Config) (*Tree, error) {
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox, c.Version),
-		sessions: map[string]*Session{}, draining: map[*Session]slot{}, alarms: map[pidns.HostPID]*time.Timer{},
+		sessions: map[string]*Session{}, draining: map[*Session]slot{}, alarms: map[pidns.HostPID]*time.Timer{}, tmpfsDirs: mounts.NewCollector(c.Sandbox),
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions, t.resumeProcessorLimits); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	t.FindAlarms()
+	t.collectTmpfsDirs()
 	go t.endHeadStarts()
 	return t, nil
 }

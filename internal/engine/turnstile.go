@@ -132,7 +132,7 @@ func (t *Tree) returnTurnstile(init *tracee.Process) error {
 
 // admitCalls takes the calls that wait, until Close or the sandbox's end. Those that need the token get it one at a time.
 func (t *Tree) admitCalls(abandoned []broker.Call) {
-	b, waiting := broker.New(t.config.Sandbox), broker.NewQueue()
+	b, waiting := broker.New(t.config.Sandbox, t.clusterVersion, t.tmpfsDirs), broker.NewQueue()
 	defer waiting.Close()
 	go func() {
 		defer b.Close()

@@ -130,7 +130,7 @@ func TestASandboxsTmpfsKeepsItsDeviceNumber(t *testing.T) {
 		t.Skip(err)
 	}
 	c := localtest.Start(t, "--workers", "2")
-	c.Run("run", "--name", "a", "--", "bwrap", "--unshare-all", "--bind", "/", "/", "--tmpfs", "/tmp", "python3", "-uc", `
+	c.Run("run", "--name", "a", "--", "bwrap", "--unshare-all", "--bind", "/", "/", "--size", "1048576", "--tmpfs", "/tmp", "python3", "-uc", `
 import fcntl, os
 f = open("/tmp/f", "w+"); fcntl.lockf(f, fcntl.LOCK_EX)
 os.mkfifo("ask"); os.mkfifo("answer"); print("ready")

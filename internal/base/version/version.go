@@ -96,6 +96,9 @@ const FilesAside Version = 7
 // InitAlone is the first version whose actors may have no program, and so cuts without a process but init.
 const InitAlone Version = 7
 
+// TmpfsOnVolume is the first version whose workers restore a directory of the volume that stands in for a sandbox's tmpfs.
+const TmpfsOnVolume Version = 7
+
 // Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

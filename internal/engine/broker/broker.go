@@ -16,20 +16,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Broker serves one actor, one call at a time.
 type Broker struct {
-	sb     *sandbox.Sandbox
-	decoys []decoy
-	devpts []int // A watch on each one that it has mounted, which ends with that.
+	sb      *sandbox.Sandbox
+	version func() version.Version // The cluster's.
+	dirs    *mounts.Collector
+	decoys  []decoy
+	devpts  []int // A watch on each one that it has mounted, which ends with that.
 }
 
 // New returns the broker for a sandbox.
-func New(sb *sandbox.Sandbox) *Broker { return &Broker{sb: sb} }
+func New(sb *sandbox.Sandbox, version func() version.Version, dirs *mounts.Collector) *Broker {
+	return &Broker{sb: sb, version: version, dirs: dirs}
+}
 
 // Filter returns the part of a seccomp program that sends the broker its calls. It begins with the
 // call's number loaded, and leaves that so for any other call.

@@ -141,8 +141,11 @@ func (m *mounting) run(h *tracee.Process) error {
 	return err
 }
 
-// make gives a tmpfs a device number that a restore can keep.
+// make gives a real tmpfs a device number that a restore can keep.
 func (m *mounting) make(h *tracee.Process) error {
+	if mode, attributes, ok := m.asDirectory(); ok {
+		return m.bindDirectory(h, mode, attributes)
+	}
 	mount := func() error {
 		_, err := h.Call(unix.SYS_MOUNT, m.source, m.target, m.kind, m.Args[3], m.data)
 		return err

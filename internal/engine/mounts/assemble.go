@@ -123,7 +123,7 @@ func cloneOf(source int, flags Flags) (int, error) {
 func spot(purpose string, id ID) string { return Bench + "/" + purpose + strconv.Itoa(int(id)) }
 
 // putOnBench attaches a tree at a new path there.
-func (a *assembly) putOnBench(tree int, path string) error {
+func (r *Restorer) putOnBench(tree int, path string) error {
 	var st unix.Stat_t
 	if err := unix.Fstat(tree, &st); err != nil {
 		return err
@@ -132,7 +132,7 @@ func (a *assembly) putOnBench(tree int, path string) error {
 	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
 		nr, mode = unix.SYS_MKDIR, 0
 	}
-	if _, err := a.init.Call(nr, path, mode, 0); err != nil { // The worker's ids have no meaning there.
+	if _, err := r.init.Call(nr, path, mode, 0); err != nil { // The worker's ids have no meaning there.
 		return err
 	}
 	return unix.MoveMount(tree, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)

@@ -83,7 +83,7 @@ func Restore(s *State, sb *sandbox.Sandbox, init *tracee.Process, namespaces *ne
 		err = r.makeSystems(&calls, init, 0)
 	}
 	if err == nil {
-		err = r.makeNumbered()
+		err = script.Steps(r.makeNumbered, r.showTmpfsDirs)
 	}
 	for i, fs := range s.FileSystems {
 		if err == nil && fs.Type == "tmpfs" {

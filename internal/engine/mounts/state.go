@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/xattr"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // Bench is where a restore mounts the file systems that it makes. The actor sees it empty.
@@ -165,7 +166,9 @@ func (s *State) FileIDs(paths map[string]bool) map[string]shmem.FileID {
 func rootOf(i int) string { return Bench + "/" + strconv.Itoa(i) }
 
 // Private reports whether a source path is in a file system that a program has made.
-func Private(path string) bool { return strings.HasPrefix(path, Bench+"/") }
+func Private(path string) bool {
+	return strings.HasPrefix(path, Bench+"/") && !sandbox.InTmpfsDirs(path)
+}
 
 // Split returns the source path of the root of a private path's file system, and the rest.
 func Split(path string) (root, rest string) {

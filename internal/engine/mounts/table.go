@@ -222,7 +222,7 @@ func (t *Table) find(vfsmount uint64) *sighting {
 		if t.survey.Below(&t.Reader, t.Field("mnt_namespace", m.namespace, "user_ns")) {
 			t.addNamespace(m.namespace)
 		}
-	case !t.isCover(m) && (t.madeWithin(m.super) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil || t.showsBootID(m)):
+	case !t.isCover(m) && (t.madeWithin(m.super) || t.showsTmpfsDir(m) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil || t.showsBootID(m)):
 		top := m
 		for top.parent != top.address && t.Err == nil {
 			top = t.mountAt(top.parent)

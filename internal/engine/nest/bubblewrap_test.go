@@ -60,7 +60,7 @@ func TestStartTimesInASandboxOutlastARestartOfTheWorker(t *testing.T) {
 
 func TestAPauseReadsNoLargeFileOfATmpfsThatIsAtRest(t *testing.T) {
 	t.Parallel()
-	a := newActor(t)
+	a := withRealTmpfs(t)
 	out := a.Start(inBubblewrap(`head -c 32m /dev/urandom >large; echo ready
 read a; printf changed 1<>large; md5sum large >sum; echo changed; read a; md5sum -c sum`)...)
 	out.Expect("ready\n")
@@ -77,7 +77,7 @@ read a; printf changed 1<>large; md5sum large >sum; echo changed; read a; md5sum
 
 func TestATmpfsWithManyFilesIsSaved(t *testing.T) {
 	t.Parallel()
-	a := newActor(t)
+	a := withRealTmpfs(t)
 	out := a.Start(inBubblewrap(`mkdir small medium large
 seq 17000 | split -l 1 -a 4 - small/; seq 6000000 | split -b 20000 -a 4 - medium/
 seq 1100 | split -l 1 -a 4 - large/; truncate -s 1025K large/*
@@ -121,7 +121,7 @@ func TestAPlainProgramsNetlinkSocketStaysInItsNetworkThroughRestarts(t *testing.
 
 func TestAVeryDeepMountOfATmpfsIsRefused(t *testing.T) {
 	t.Parallel()
-	a := newActor(t)
+	a := withRealTmpfs(t)
 	a.Start("unshare", "-Urm", "sh", "-ec", `mount -t tmpfs none /mnt; cd /mnt
 perl -e 'mkdir "d" and chdir "d" or die for 1..3000; syscall(165, $from = ".", $to = "/tmp", 0, 4096, 0) and die'
 cd /; umount /mnt; echo ready; read a`).Expect("ready\n")
@@ -183,7 +183,7 @@ func BenchmarkPause(b *testing.B) {
 		"headers": inBubblewrap("cp -r /usr/include .; " + rest), "1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
 	} {
 		b.Run(name, func(b *testing.B) {
-			a := newActor(b)
+			a := withRealTmpfs(b)
 			a.Flat = name == "denied"
 			a.Start(command...).Expect("ready\n")
 			a.Hold()

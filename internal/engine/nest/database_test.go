@@ -28,7 +28,7 @@ while True:
 
 func TestADatabaseInATmpfsKeepsItsConnectionsApart(t *testing.T) {
 	t.Parallel()
-	a := newActor(t)
+	a := withRealTmpfs(t)
 	out := a.Start(append(inBubblewrap(`exec python3 -uc "$0"`), databases)...)
 	out.Expect("ready\n")
 	for round := 1; round <= 2; round++ {

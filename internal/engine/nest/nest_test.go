@@ -3,6 +3,7 @@ package nest_test
 import (
 	"testing"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
@@ -20,9 +21,30 @@ func newActor(t testing.TB) *enginetest.Actor {
 	return enginetest.New(t)
 }
 
+// withRealTmpfs returns an actor in a cluster whose workers mount no directory of the volume in place of a tmpfs.
+func withRealTmpfs(t testing.TB) *enginetest.Actor {
+	t.Helper()
+	a := newActor(t)
+	a.Detach()
+	a.Version = version.TmpfsOnVolume - 1
+	a.Attach()
+	return a
+}
+
 // run runs the tests of a C file, as root and as another user.
 func run(t *testing.T, file string, names ...string) {
 	t.Parallel()
+	runIn(t, newActor, file, names)
+}
+
+// runWithEachTmpfs does so with both kinds.
+func runWithEachTmpfs(t *testing.T, file string, names ...string) {
+	t.Parallel()
+	runIn(t, newActor, file, names)
+	t.Run("real", func(t *testing.T) { t.Parallel(); runIn(t, withRealTmpfs, file, names) })
+}
+
+func runIn(t *testing.T, newActor func(testing.TB) *enginetest.Actor, file string, names []string) {
 	program := enginetest.CompileC(t, "testdata/"+file+".c")
 	for _, name := range names {
 		for _, user := range []string{"0", "1000"} {
@@ -42,7 +64,7 @@ func TestProcesses(t *testing.T) {
 }
 
 func TestMounts(t *testing.T) {
-	run(t, "mounts", "binds", "locks", "tmpfs", "quiet", "listed", "upgraded", "covered", "detached", "terminals", "dead", "pinned", "unavailable",
+	runWithEachTmpfs(t, "mounts", "binds", "locks", "tmpfs", "quiet", "listed", "upgraded", "covered", "detached", "terminals", "dead", "pinned", "unavailable",
 		"crowded")
 }
 
@@ -76,6 +98,6 @@ func TestLostRights(t *testing.T) {
 }
 
 func TestFiles(t *testing.T) {
-	run(t, "files", "replaced_mount", "holes", "reserved", "linkable", "replaced", "watched", "linked_socket", "listed_socket", "zombies_mounts",
+	runWithEachTmpfs(t, "files", "replaced_mount", "holes", "reserved", "linkable", "replaced", "watched", "linked_socket", "listed_socket", "zombies_mounts",
 		"deep_mount", "places", "privileged")
 }

@@ -229,7 +229,11 @@ func (s *Sandbox) open(path string, flags int, resolve uint64) (*os.File, error)
 		return nil, err
 	}
 	defer root.Close()
-	return openAt(root, path, flags, resolve|unix.RESOLVE_IN_ROOT)
+	f, err := openAt(root, path, flags, resolve|unix.RESOLVE_IN_ROOT)
+	if errors.Is(err, unix.ENOENT) && InTmpfsDirs(path) { // Only a restore mounts that.
+		return s.openUncovered(path, flags)
+	}
+	return f, err
 }
 
 func openAt(dir *os.File, path string, flags int, resolve uint64) (*os.File, error) {

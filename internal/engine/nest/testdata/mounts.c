@@ -305,8 +305,7 @@ static void crowded(void) {
 		CHECK(read(ready[0], &failure, 1) == 1 && made < 200);
 	}
 	CHECK(failure == ENOSPC);
-	CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL)); // Each new file system waits for a lock of the whole machine, and a bind does not.
-	for (int i = 0; i < 140; i++) CHECK(!mount("/mnt", "/mnt", NULL, MS_BIND, NULL));
+	for (int i = 0; i < 140; i++) CHECK(!mount("none", "/mnt", "tmpfs", 0, NULL));
 	checkpoint();
 	FAILS(unshare(CLONE_NEWNS), ENOSPC);
 }
