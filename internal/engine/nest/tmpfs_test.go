@@ -1,6 +1,7 @@
 package nest_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ before=$(look); echo ready; read a; test "$(look)" = "$before"`)...)
 func TestATmpfsIsPrivateOnAHostWhoseMountsAreShared(t *testing.T) {
 	t.Parallel()
 	a := newActor(t)
-	if err := unix.Mount("", a.Sandbox.Root(), "", unix.MS_SHARED, ""); err != nil {
+	if err := unix.Mount("", filepath.Dir(a.Sandbox.Root()), "", unix.MS_SHARED, ""); err != nil {
 		t.Fatal(err)
 	}
 	a.Start(inBubblewrap("! grep shared: /proc/self/mountinfo")...).Succeed()
