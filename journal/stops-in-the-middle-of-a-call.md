@@ -29,6 +29,7 @@ Two traps. At an exec's stop the kernel still has the old program's `rseq` addre
 
 Its parent cannot stop again before the child executes, so it is not borrowed. It is saved as an untraced one is, and a restore has it wait on a futex in a page of its own.
 gdb takes all breakpoints out until `PTRACE_EVENT_VFORK_DONE`, so that page then makes the event for real: it calls `vfork` for an untraced thread, which exits at once.
+After a restore, `next` at `catch vfork` therefore stops in that page; `continue` and `finish` work. `strace` shows the `vfork`'s result early, and the page's calls.
 
 ## What stays refused
 

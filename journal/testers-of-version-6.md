@@ -31,7 +31,7 @@ Two fixes stay although they made a case worse. The scrub that finds damaged foo
 
 ## Leads
 
-- One of about 600 core dumps still lacked `WCOREDUMP` under checkpoints.
+- One of about 600 core dumps still lacked `WCOREDUMP` under checkpoints. [Moves did that](bugs/a-move-took-a-core-dumps-flag.md).
 - With 50,000 files in a sandbox's tmpfs and `--interval 1s`, an idle actor stood for 5.5 to 7 s of 10, against 4.3 to 5.5 before.
 - A rollback that finds its tenant over its quota drops the states that earlier rollbacks had left, in silence.
 - `TestARetiringNodeEndsNoReplyOfHTTP2` failed once at a load of 170. By reading, `holdRequest` takes a client that lags with its window updates for one whose replies are over.

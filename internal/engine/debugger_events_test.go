@@ -14,7 +14,7 @@ import (
 func TestAThreadThatItsDebuggerHoldsAtAnEventIsSaved(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	for _, story := range []string{"fork attach", "fork seize", "clone attach", "exec seize", "vfork attach", "vfork_waits seize", "vfork_over attach", "vfork_done seize"} {
+	for _, story := range []string{"fork attach", "fork seize", "clone attach", "exec seize", "vfork attach", "vfork_waits seize", "vfork_stop_waits attach", "vfork_over attach", "vfork_done seize"} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
 			enginetest.RunC(t, "testdata/events.c", strings.Fields(story)...)

@@ -52,13 +52,31 @@ func TestARequestedCutEndsALingeringClose(t *testing.T) {
 	}
 }
 
-func TestACutWaitsForACoreDump(t *testing.T) {
-	t.Parallel()
+func needCores(t *testing.T) {
+	t.Helper()
 	needKernel(t)
 	var limit unix.Rlimit
 	if pattern, _ := os.ReadFile("/proc/sys/kernel/core_pattern"); !bytes.HasPrefix(pattern, []byte("core")) || unix.Getrlimit(unix.RLIMIT_CORE, &limit) != nil || limit.Max < 1<<30 {
 		t.Skip("this host writes no cores to the working directory")
 	}
+}
+
+// The parent reaps its child only when it is told to.
+func TestAStopGivesAParentTimeToReapACoreDump(t *testing.T) {
+	t.Parallel()
+	needCores(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/uninterruptible.c", "unreaped")
+	out.Expect("begun")
+	expectPutOff(t, a, engine.CutOptions{}, "has just written a core dump")
+	a.Cut()
+	out.Send("x")
+	out.Succeed()
+}
+
+func TestACutWaitsForACoreDump(t *testing.T) {
+	t.Parallel()
+	needCores(t)
 	a := enginetest.New(t)
 	out := a.StartC("testdata/uninterruptible.c", "dump")
 	out.Expect("begun")

@@ -40,6 +40,9 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 	}
 	saved.Rseq, saved.RseqSize, saved.RseqSignature = t.Rseq.Addr, t.Rseq.Size, t.Rseq.Signature
 	saved.Pending = queued(task, "pending.list", t.Status.Pending)
+	if t.Debug != nil && t.Debug.StopWaits { // That one is sent once the debugger has the thread again.
+		saved.Pending = slices.DeleteFunc(saved.Pending, func(info []byte) bool { return le.Uint32(info) == uint32(unix.SIGSTOP) })
+	}
 	var errs [4]error
 	saved.RobustList, errs[0] = t.RobustList()
 	errs[1], errs[2] = saved.Scheduling.read(t, &c.initCPUs, c.initSlice), c.directories(t, saved)

@@ -57,12 +57,13 @@ int main(int argc, char **argv) {
 	CHECK(strcmp(argv[2], "seize") ? !ptrace(PTRACE_ATTACH, traced, 0, 0) : !ptrace(PTRACE_SEIZE, traced, 0, 0) && !ptrace(PTRACE_INTERRUPT, traced, 0, 0));
 	next(traced);
 	CHECK(!ptrace(PTRACE_SETOPTIONS, traced, 0, options | (is("exit") ? PTRACE_O_TRACEEXIT : 0)) && write(go[1], "", 1) == 1);
-	int stop = resume(PTRACE_CONT, traced), waits = is("vfork") || is("vfork_waits");
+	int stop = resume(PTRACE_CONT, traced), waits = is("vfork") || is("vfork_stop_waits") || is("vfork_waits");
 	if (stop >> 8 != PTRACE_EVENT_EXEC && !is("exit")) next(child = message(traced));
 	if (is("vfork_over") || is("vfork_done")) CHECK(resume(PTRACE_CONT, child) == 3);
 	if (is("vfork_done")) CHECK((stop = resume(PTRACE_CONT, traced)) >> 8 == PTRACE_EVENT_VFORK_DONE);
 	struct user_regs_struct before = regs(traced);
 	if (is("vfork_waits")) CHECK(!ptrace(PTRACE_CONT, traced, 0, 0));
+	if (is("vfork_stop_waits")) CHECK(!syscall(SYS_tkill, traced, SIGSTOP));
 
 	checkpoint();
 	checkpoint();
@@ -73,6 +74,7 @@ int main(int argc, char **argv) {
 	if (is("exit")) return resume(PTRACE_CONT, traced) != 7;
 	if (waits) {
 		CHECK(is("vfork_waits") || !ptrace(PTRACE_CONT, traced, 0, 0));
+		if (is("vfork_stop_waits")) CHECK(next(traced) == SIGSTOP && !ptrace(PTRACE_CONT, traced, 0, 0));
 		checkpoint();
 		CHECK(waitpid(-1, NULL, WNOHANG | __WALL) == 0 && resume(PTRACE_CONT, child) == 3 && next(traced) >> 8 == PTRACE_EVENT_VFORK_DONE);
 	} else {

@@ -1,4 +1,4 @@
-// With "dump" a child dumps core when a byte of input comes. With "linger" a thread lingers in a close until one does.
+// With "dump" a child dumps core when a byte of input comes, and with "unreaped" at once. With "linger" a thread lingers in a close until one does.
 #include <netinet/in.h>
 
 static void await_input(void) {
@@ -6,7 +6,7 @@ static void await_input(void) {
 	CHECK(read(0, &(char){0}, 1) == 1);
 }
 
-static void dump(void) {
+static void dump(int unreaped) {
 	enum { SIZE = 64 << 20 };
 	int status;
 	pid_t child = fork();
@@ -14,8 +14,12 @@ static void dump(void) {
 		struct rlimit limit;
 		CHECK(!getrlimit(RLIMIT_CORE, &limit) && !setrlimit(RLIMIT_CORE, &(struct rlimit){limit.rlim_max, limit.rlim_max}));
 		memset(mmap(0, SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, SIZE);
-		await_input();
+		if (!unreaped) await_input();
 		abort();
+	}
+	if (unreaped) {
+		CHECK(!waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT));
+		await_input();
 	}
 	CHECK(waitpid(child, &status, 0) == child && WCOREDUMP(status)); // The kernel sets that only after the last byte.
 }
@@ -50,4 +54,4 @@ static void linger(void) {
 	CHECK(!pthread_join(thread, NULL) && closed);
 }
 
-int main(int argc, char **argv) { strcmp(argv[1], "dump") ? linger() : dump(); }
+int main(int argc, char **argv) { strcmp(argv[1], "linger") ? dump(!strcmp(argv[1], "unreaped")) : linger(); }

@@ -135,6 +135,8 @@ func (s *stopper) keepVforking(l *loan, child *Thread) error {
 		}
 	} else if d.Stop, d.Emulated, d.Resume = AtEntry, true, resumeRequest(task); hasWatchpoints(task) || task.Number("thread_info.syscall_work")&(emulates|steps) != 0 {
 		return errVforking // It takes no request that would tell more.
+	} else if err := l.inspectJob(0); err != nil {
+		return err
 	}
 	call := r.Registers(task).Number("orig_ax")
 	if r.Err != nil || !l.holdVforking(child) {

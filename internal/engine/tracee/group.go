@@ -205,7 +205,7 @@ func (g *Group) unmapScratches() error {
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
 	_ = g.onTracers((*tracer).rescueRest, nil) // It fails only in a group that is released.
-	err := errors.Join(g.Tidy(), g.settleLoans())
+	err := errors.Join(g.Tidy(), g.untieSiblings(), g.settleLoans())
 	for _, p := range g.Procs {
 		if slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.lost && t.filtered() }) {
 			g.Procs[0].Threads[0].lost = true // So it dies with its tracer: see tieToTracer.
@@ -242,6 +242,23 @@ func (g *Group) Release() ([]Alarm, error) {
 		p.close()
 	}
 	return g.alarms, err
+}
+
+// untieSiblings lets the restored threads that have siblings outlive their tracer, before any of them runs. One that a sibling's
+// core dump or exec is ending can no longer be detached, and the tracer's end would then kill the whole process.
+func (g *Group) untieSiblings() error {
+	tied := func(t *Thread) bool {
+		return t.state == stopped && t.Process.made && len(t.Process.Threads) > 1 && t.Regs.Rip != 0 && !t.lost
+	}
+	if g.discard || len(g.adopted) == 0 {
+		return nil
+	}
+	return g.onTracers(func(tr *tracer) error {
+		_, err := tr.askEach(slices.DeleteFunc(tr.members(), func(t *Thread) bool { return !tied(t) }), func(list []ptrace.Operation, t *Thread) []ptrace.Operation {
+			return append(t.puttingBack(list), t.order(unix.PTRACE_SETOPTIONS, baseOptions))
+		})
+		return unlessGone(err)
+	}, nil)
 }
 
 // Discard is like Release, but the processes from [Thread.Clone] die without having run.

@@ -3,6 +3,7 @@ package tracee_test
 import (
 	"errors"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -87,4 +88,27 @@ func TestAStopThatIsGivenUpWaitsForALateParent(t *testing.T) {
 		out.Send("\n")
 		out.ExpectCount("intact\n", i+3)
 	}
+}
+
+// The dump ends the other thread before that has been let go, and lasts for as long as the volume is frozen.
+func TestACoreDumpThatBeginsDuringAThawIsNotKilled(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("testdata/hasty.c")
+	out.Expect("ready\n")
+	a.Hold()
+	must(t, a.TryRestore())
+	flag, err := a.Sandbox.Open("/app/go", unix.O_WRONLY)
+	must(t, err)
+	_, err = flag.WriteString("x")
+	must(t, errors.Join(err, flag.Close()))
+	const freeze, thaw = 0xc0045877, 0xc0045878
+	volume, err := os.Open(a.Volume.Path())
+	must(t, err)
+	defer volume.Close()
+	must(t, unix.IoctlSetInt(int(volume.Fd()), freeze, 0))
+	tracee.SetAfterRequest(func() { time.Sleep(20 * time.Millisecond) })
+	err = a.Tree.Resume()
+	tracee.SetAfterRequest(nil)
+	must(t, errors.Join(err, unix.IoctlSetInt(int(volume.Fd()), thaw, 0)))
+	out.Succeed()
 }

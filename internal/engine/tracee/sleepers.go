@@ -53,6 +53,8 @@ type Roster struct {
 	processes int
 	// lingersSince is the time of the first of the stops in a row that have found a lingering close, or zero.
 	lingersSince time.Time
+	// dumpedSince is the same for the zombie of a core dump.
+	dumpedSince time.Time
 }
 
 // A sighting is a thread as it was shortly before a stop.
@@ -63,7 +65,7 @@ type sighting struct {
 	fresh    bool      // That began since the stop before.
 	// restless counts the stops that will still include it, since it has woken in a pause.
 	restless int
-	// heldSince is when a stop first found it in its present hold, or zero.
+	// heldSince is when a stop first found it in its present hold or a zombie, or zero.
 	heldSince time.Time
 }
 
@@ -104,6 +106,7 @@ func (r *Roster) walk(root pidns.HostPID) (pids, tids []pidns.HostPID, depths ma
 		threads, leader := []pidns.HostPID{pid}, r.sketch(pid)
 		if leader.settledZombie() {
 			seen[pid] = &sighting{sketch: leader}
+			seen[pid].follow(r.threads[pid])
 			continue
 		}
 		if leader == nil || leader.status.Threads > 1 {

@@ -159,6 +159,9 @@ func stop(ctx context.Context, root pidns.HostPID, tids []pidns.HostPID, depths 
 		err = s.onTracers(func(tr *tracer) error { return tr.settle(tr.members(), s.naps) }, nil)
 	}
 	if err == nil && depths != nil {
+		err = s.checkDumped()
+	}
+	if err == nil && depths != nil {
 		err = s.tieToTracer()
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -94,6 +95,26 @@ func (s *stopper) awaitUninterruptible(closing []pidns.HostPID) error {
 			return busyWith(closing[0], "lingers in closing a socket")
 		}
 	}
+}
+
+// reapingTime bounds the time for which new core dumps' zombies put off stops.
+const reapingTime = time.Second
+
+// checkDumped puts off a stop that holds the zombie of a core dump, whose parent may be about to reap it. No restore can give it its core flag.
+func (s *stopper) checkDumped() error {
+	roster := s.roster
+	i := slices.IndexFunc(s.Zombies, func(z hostproc.Status) bool {
+		if seen := roster.threads[z.Tgid]; seen != nil && seen.settledZombie() && roster.hasLasted(z.Tgid) {
+			return false
+		}
+		stat, _ := hostproc.ReadStat(z.Tgid) // One that has gone has no status.
+		return unix.WaitStatus(stat.ExitCode).CoreDump()
+	})
+	if roster.dumpedSince = cmp.Or(roster.dumpedSince, time.Now()); i < 0 || time.Since(roster.dumpedSince) > reapingTime {
+		roster.dumpedSince = time.Time{}
+		return nil
+	}
+	return busyWith(s.Zombies[i].Tgid, "has just written a core dump")
 }
 
 // lingers reports whether the thread sleeps in a close that a signal would end.
