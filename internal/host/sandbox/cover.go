@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -13,11 +14,14 @@ import (
 const ShareDir = "machine"
 
 // coverKernelFiles shows the actor's own boot id and limits in place of the kernel's, as far as it has files for them.
-// It keeps the actor from changing the settings that are not saved.
+// It hides the host's block devices, and keeps the actor from changing the settings that are not saved.
 func coverKernelFiles() error {
 	err := cover(bootFile, "/proc/sys/kernel/random/boot_id")
 	for name, path := range share.Covers {
 		err = errors.Join(err, cover(ShareDir+"/"+name, path))
+	}
+	for _, path := range slices.Concat(share.BlankFiles, share.BlankDirs) {
+		err = errors.Join(err, cover(ShareDir+"/"+share.Blank(path), path))
 	}
 	// No cut holds these. To set the first in a restore would destroy segments, and the second is the host's own on older kernels.
 	return errors.Join(err, makeReadOnly("/proc/sys/kernel/shm_rmid_forced"), makeReadOnly("/proc/sys/kernel/pid_max"))

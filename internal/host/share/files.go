@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,21 @@ func (l Limits) processors(host int) int {
 // Covers has the kernel's file for each that [Table.Write] may make outside [CgroupDir].
 var Covers = map[string]string{"meminfo": "/proc/meminfo", "cpuinfo": "/proc/cpuinfo", "stat": "/proc/stat", "online": "/sys/devices/system/cpu/online"}
 
+// BlankFiles and BlankDirs are where the kernel tells of the host's block devices, and so of every actor's id, disk and writes.
+// An actor sees them empty. Each has a stand-in of its own, by which a cut tells the mounts apart.
+var (
+	BlankFiles = []string{"/proc/diskstats", "/proc/partitions"}
+	BlankDirs  = []string{
+		"/proc/fs/ext4", "/sys/fs/ext4", "/sys/block", "/sys/dev/block",
+		"/sys/class/block", "/sys/class/bdi", "/sys/devices/virtual/block", "/sys/devices/virtual/bdi",
+	}
+)
+
+const blanks = "blank"
+
+// Blank returns the name of the stand-in that [Table.Write] makes for one of those.
+func Blank(path string) string { return blanks + "/" + strings.ReplaceAll(path[1:], "/", "-") }
+
 // CgroupDir stands for /sys/fs/cgroup. It has the files of both versions, since an actor moves between hosts of either.
 const CgroupDir = "cgroup"
 
@@ -53,7 +69,13 @@ func (t *Table) Write(dir string, l Limits) error {
 		all["stat"] = stat(n, 0, time.Now())
 	}
 	errs := []error{os.RemoveAll(dir)}
-	dirs := []string{dir, filepath.Join(dir, CgroupDir)}
+	dirs := []string{dir, filepath.Join(dir, CgroupDir), filepath.Join(dir, blanks)}
+	for _, path := range BlankDirs {
+		dirs = append(dirs, filepath.Join(dir, Blank(path)))
+	}
+	for _, path := range BlankFiles {
+		all[Blank(path)] = nil
+	}
 	for _, name := range Controllers {
 		dirs = append(dirs, filepath.Join(dir, CgroupDir, name))
 	}

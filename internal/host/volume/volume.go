@@ -269,6 +269,8 @@ func (v *Volume) attach(st state) (err error) {
 	v.root, rootErr = os.Open(v.Path())
 	v.blocks, blocksErr = openBlockFile(filepath.Join(v.dir, blocksFile), os.O_RDONLY)
 	v.errors, errorsErr = os.Open(fmt.Sprintf("/sys/fs/ext4/loop%d/errors_count", st.Loop))
+	// A sandbox in another actor can mount a proc without covers, in which this directory would tell which blocks are in use.
+	_ = os.Chmod(fmt.Sprint("/proc/fs/ext4/loop", st.Loop), 0o500) // A volume that is gone fails below.
 	release := func() {
 		v.server.Close()
 		v.root.Close()
