@@ -151,7 +151,6 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}{
 		{"sandboxes", func() error { return nested.fill(tree.Procs) }},
 		{"start times", func() error { return t.keepStarts(s, nested.views()) }},
-		{"boot id", func() error { return nested.ifMounts((*mounts.Restorer).CoverBootIDs) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error {
 			if !t.hollow {

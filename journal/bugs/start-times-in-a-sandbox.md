@@ -4,7 +4,9 @@
 
 **Cause.** A restore [covered](../what-programs-read-of-themselves.md) `/proc/PID/stat` only in the actor's own proc. A sandbox's proc, and its copy of the actor's, showed the new host's times. A sandbox's proc also had the host's `boot_id`.
 
-**Fix.** A restore covers each process in each proc that a path leads to in a sandbox. The file's inode number now also holds the depth of the pid namespace, and the server takes the ids at that depth from `status`. So it still needs no state, and holds nothing of the sandbox. The broker puts the actor's boot id on each proc that it mounts, and a restore does so again. No cut saves a cover, so the stored state is as it was.
+**Fix.** A restore covers each process in each proc that a path leads to in a sandbox. The file's inode number now also holds the depth of the pid namespace, and the server takes the ids at that depth from `status`. So it still needs no state, and holds nothing of the sandbox. The broker puts the actor's boot id on each proc that it mounts, and a cut saves that like any bind, which the release before can restore.
+
+At first a cut left that cover out too, and the restore laid it anew wherever a path led. sandbox-runtime, in the suite of real programs, then found a line of its `mountinfo` gone: that of a proc which it had mounted another on.
 
 **What covers would have broken,** by the kernel's rules. The first three have a story in `TestProcs`.
 
@@ -13,7 +15,7 @@
 | `umount` of a proc | A mount with children is busy | An unmount that is not lazy passes the broker, which takes the covers off and lets the call go on |
 | A proc in a sandbox within a sandbox that has its own root | The further user namespace locks the covers, and the kernel wants a proc without locked mounts | On `EPERM`, if a proc there has only covers, a bare proc lies out of reach in it during the call. A program's own mask still refuses it |
 | A `stat` that was open at the cut | It was opened before the covers, with the entries of zombies. A test that reads its clocks all the time found that | It is opened with the other files |
-| A program's mount on a cover | A cut would have dropped it with the cover | It is refused, as on the bare file |
+| A program's mount on a covered `stat` | A cut would have dropped it with the cover | It is refused, as on the bare file |
 
 | Other option | Why not |
 |---|---|

@@ -33,7 +33,7 @@ func (t *Table) ownMounts() *ownMounts {
 		}
 		t.own.byRoot[o.root], t.own.supers[o.super] = o, true
 		for _, child := range t.childrenOf(o.mount) {
-			if !t.isCover(child) {
+			if !t.showsStart(child) {
 				o.children[child.point] = add(child, path+t.path(o.root, child.point))
 			}
 		}

@@ -13,21 +13,13 @@ import (
 )
 
 // The worker mounts covers on a sandbox's proc: the actor's boot id, and after a restore the files of package procstat.
-// No cut saves a cover, and each restore makes them anew. See journal/bugs/start-times-in-a-sandbox.md.
+// A cut saves the first like any mount, and leaves the others out. See journal/bugs/start-times-in-a-sandbox.md.
 
 // BootID is the place of the boot id in a proc.
 const BootID = "/sys/kernel/random/boot_id"
 
-// isCover reports whether m is one, or a copy of one. That of the boot id in the actor's own proc is an ordinary mount.
-func (t *Table) isCover(m mount) bool {
-	if t.magic(m.super) == unix.FUSE_SUPER_MAGIC {
-		return true
-	} else if !t.showsBootID(m) {
-		return false
-	}
-	under := t.mountAt(m.parent).super
-	return t.magic(under) == unix.PROC_SUPER_MAGIC && !t.ownMounts().supers[under] && t.path(0, m.point) == BootID
-}
+// showsStart reports whether m is one of package procstat's, or a copy of one.
+func (t *Table) showsStart(m mount) bool { return t.magic(m.super) == unix.FUSE_SUPER_MAGIC }
 
 // showsBootID reports whether m is a bind of the actor's file with its boot id.
 func (t *Table) showsBootID(m mount) bool {
@@ -121,16 +113,6 @@ func (p Proc) CoverBootID(sb *sandbox.Sandbox) error {
 		return nil
 	}
 	return p.Cover(sb, map[string]string{BootID: "/proc" + BootID})
-}
-
-// CoverBootIDs does so in each proc that a program has made. Copies of the actor's have that cover already.
-func (r *Restorer) CoverBootIDs() error {
-	for _, p := range r.Procs() {
-		if err := p.CoverBootID(r.sb); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Uncover removes the covers at some paths from its root, which would keep it busy. It leaves those that are locked.

@@ -138,7 +138,7 @@ func (t *Table) addTree(top mount, in nest.ID) {
 			t.refuse("the mount at %q, which is of or on an entry of /proc for a process or a setting", s.fromTop)
 		}
 		for _, child := range t.childrenOf(m) {
-			if at := t.path(m.root, child.point); !t.isCover(child) {
+			if at := t.path(m.root, child.point); !t.showsStart(child) {
 				child, origin := t.implied(s.origin, child)
 				add(child, s, origin, at)
 			} else if len(t.childrenOf(child)) > 0 {
@@ -185,7 +185,7 @@ func (t *Table) inProc(s *sighting, path string) (entry string, ok bool) {
 // dependsOnViewer reports whether a path from s's root would lead the worker to another file than the program, or to none.
 func (t *Table) dependsOnViewer(s *sighting, path string) bool {
 	entry, _ := t.inProc(s, path)
-	return ofViewer.MatchString(entry)
+	return ofViewer.MatchString(entry) && entry != BootID
 }
 
 func (t *Table) findSource(s *sighting) {
@@ -222,14 +222,14 @@ func (t *Table) find(vfsmount uint64) *sighting {
 		if t.survey.Below(&t.Reader, t.Field("mnt_namespace", m.namespace, "user_ns")) {
 			t.addNamespace(m.namespace)
 		}
-	case !t.isCover(m) && (t.madeWithin(m.super) || t.showsTmpfsDir(m) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil || t.showsBootID(m)):
+	case !t.showsStart(m) && (t.madeWithin(m.super) || t.showsTmpfsDir(m) || m.flags&lockedAtime != 0 && t.originOf(m.root) != nil || t.showsBootID(m)):
 		top := m
 		for top.parent != top.address && t.Err == nil {
 			top = t.mountAt(top.parent)
 		}
 		t.addTree(top, 0)
 	}
-	if t.isCover(m) {
+	if t.showsStart(m) {
 		return t.seen[m.parent]
 	}
 	return t.seen[m.address]
@@ -285,7 +285,7 @@ func (t *Table) Locate(fd int) (at Location, _ error) {
 	if err := t.errLocked(); err != nil {
 		return at, err
 	}
-	if m := t.mountAt(t.Container("mount", "mnt", vfsmount)); t.isCover(m) {
+	if m := t.mountAt(t.Container("mount", "mnt", vfsmount)); t.showsStart(m) {
 		dentry = m.point
 	}
 	path := t.path(s.root, dentry)

@@ -12,7 +12,7 @@ __attribute__((noipa)) static volatile char **accessor(void) { return &generator
 #define accessor() &generators
 #endif
 
-static char *new_page(void) { return mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+static char *new_page(void) { return (char *)mmap(0, 3 * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + 4096; }
 
 __attribute__((noipa)) static void set_up_generator(char *page) {
 	if (madvise(page, 4096, -1) == 0 || madvise(page, 4096, MADV_WIPEONFORK) != 0) return;

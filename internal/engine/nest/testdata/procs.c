@@ -40,6 +40,12 @@ static void new_proc(const char *path) {
 	CHECK(!mount("proc", path, "proc", 0, NULL));
 }
 
+static int boot_covers(void) {
+	int n = 0;
+	for (char *at = get("/proc/self/mountinfo"); (at = strstr(at + 1, BOOT_ID));) n++;
+	return n;
+}
+
 static void own(void) {
 	char *boot = get("/proc" BOOT_ID);
 	new_proc("/app/outer");
@@ -47,8 +53,9 @@ static void own(void) {
 	CHECK(setsid() == 1 && !strcmp(boot, get("/proc" BOOT_ID)));
 	bind_at("/proc/sys", "/proc/sys", MS_RDONLY);
 	char *outer = identity("/app/outer", 2);
+	int covers = boot_covers();
 	stays("/proc");
-	CHECK(!strcmp(boot, get("/proc" BOOT_ID)) && !strcmp(boot, get("/app/outer" BOOT_ID)) && !strcmp(outer, identity("/app/outer", 2)));
+	CHECK(boot_covers() == covers && !strcmp(boot, get("/proc" BOOT_ID)) && !strcmp(boot, get("/app/outer" BOOT_ID)) && !strcmp(outer, identity("/app/outer", 2)));
 }
 
 static void copied(void) {
