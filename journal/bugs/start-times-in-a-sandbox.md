@@ -17,12 +17,14 @@ At first a cut left that cover out too, and the restore laid it anew wherever a 
 | A `stat` that was open at the cut | It was opened before the covers, with the entries of zombies. A test that reads its clocks all the time found that | It is opened with the other files |
 | A program's mount on a covered `stat` | A cut would have dropped it with the cover | It is refused, as on the bare file |
 
+The broker opens the target of each such unmount. Once in `TestMounts/covered` the call then failed with `EBUSY`, most likely because a child that the worker had just forked held a copy of that descriptor. The broker now waits for such children.
+
 | Other option | Why not |
 |---|---|
 | Read the line from the sandbox's proc | The server would keep that mounted, and a new worker would have to find it again |
 | Lay each cover on a mount namespace's file, which no copy of a namespace takes along | Only reasoned about: it needs a spare namespace for each |
 | Cover the boot id only from the first restore on | Two sandboxes of one actor would then differ, and each would see its host's |
 
-**Left.** A proc that is mounted after a restore, for a pid namespace from before, shows the new start times until the next restore. An unmount that fails for another reason has still taken the covers off. If the worker is killed during a mount with a bare proc, that stays until the sandbox ends.
+**Left.** A proc that is mounted after a restore, for a pid namespace from before, shows the new start times until the next restore. An actor that the release before started has no filter for unmounts until its next restore, so a proc that it mounts meanwhile needs a lazy or recursive one. An unmount that fails for another reason has still taken the covers off. If the worker is killed during a mount with a bare proc, that stays until the sandbox ends.
 
 **Tests.** `TestProcs` and `TestStartTimesInASandboxOutlastARestartOfTheWorker` in `engine/nest`.

@@ -98,8 +98,10 @@ func (b *Broker) Serve(c Call, init *tracee.Process) error {
 	case unix.SYS_MOUNT:
 		err = b.mount(caller, init)
 	case unix.SYS_UMOUNT2:
-		_ = caller.uncover() // The kernel reports what is wrong with the call.
-		caller.close()       // A descriptor would keep its mount busy.
+		leavingNoCopies(func() {
+			defer caller.close()
+			_ = caller.uncover() // The kernel reports what is wrong with the call.
+		})
 		return c.Continue()
 	case unix.SYS_SOCKET:
 		err = b.openNetlink(caller, init)

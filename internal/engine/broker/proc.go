@@ -1,13 +1,16 @@
 package broker
 
 import (
+	"context"
 	"errors"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/devnum"
@@ -15,6 +18,17 @@ import (
 
 // A sandbox's proc has covers: see [mounts.Proc]. This file gives a new one the boot id, and keeps
 // covers from failing a call that would work without them.
+
+// leavingNoCopies runs f, which opens and closes files, and waits until no child that the worker has forked meanwhile has copies of those.
+// A copy would keep its mount busy.
+func leavingNoCopies(f func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	if await, err := fds.WatchForks(ctx); err == nil { // Without a descriptor to spare, f could do nothing.
+		defer await()
+		f()
+	}
+}
 
 // makeProc has a helper mount one.
 func (m *mounting) makeProc(h *tracee.Process, mount func() error) error {
@@ -32,10 +46,12 @@ func (m *mounting) makeProc(h *tracee.Process, mount func() error) error {
 	if err != nil {
 		return nil //nolint:nilerr // The helper's root does not show it, so no path of the program's leads there.
 	}
-	if proc, found := openProc(m.root, m.mounts, newest.MountPoint); found {
-		defer unix.Close(proc.Root)
-		_ = proc.CoverBootID(m.sb) // The namespace may have no room for another mount.
-	}
+	leavingNoCopies(func() {
+		if proc, found := openProc(m.root, m.mounts, newest.MountPoint); found {
+			defer unix.Close(proc.Root)
+			_ = proc.CoverBootID(m.sb) // The namespace may have no room for another mount.
+		}
+	})
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fds"
 )
 
 func TestMain(m *testing.M) {
@@ -95,6 +96,28 @@ func TestLostRights(t *testing.T) {
 	run(t, "rights", "read_only", "own_terminal", "ipc", "lease", "client", "closed_root", "loopback_down", "long_queue",
 		"rule_on_socket", "queues", "orphan", "nested_orphan", "owners", "late_listener", "idle_policy", "unmapped_file_ids",
 		"outside_socket", "high_ports", "own_ioctl", "left_semaphore", "low_limits", "gone_clients", "queue_limits", "limits_put_back")
+}
+
+func TestALongQueueThatVersion6SavedIsRestored(t *testing.T) {
+	t.Parallel()
+	a := newActor(t)
+	out := a.Start("unshare", "-Urn", "python3", "-uc", `from socket import *
+def limit(n):
+    with open("/proc/sys/net/unix/max_dgram_qlen", "w") as f: f.write(n)
+limit("100"); s = socket(AF_UNIX, SOCK_DGRAM); s.bind("\0log"); limit("10")
+for i in range(25): socket(AF_UNIX, SOCK_DGRAM).sendto(bytes([i]), "\0log")
+input("ready")
+assert [s.recv(1)[0] for _ in range(25)] == list(range(25))`)
+	out.Expect("ready")
+	a.Hold()
+	enginetest.Rewrite(a, "Descriptors", func(s *fds.State) {
+		for _, u := range s.Sockets.Unix {
+			u.QueueLimit = nil
+		}
+	})
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
 }
 
 func TestFiles(t *testing.T) {
