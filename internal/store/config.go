@@ -22,6 +22,8 @@ type Config struct {
 	Zone string
 	// Dir holds everything that the node keeps.
 	Dir string
+	// SharedDisk, unless it is empty, is where the workers that share its disk keep their accounts of that.
+	SharedDisk string
 
 	// Identity has the store role. S3 clients verify it against the hosts that it was issued for.
 	Identity *pki.Identity

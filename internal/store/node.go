@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -58,6 +59,8 @@ type node struct {
 	// handlers is read-locked by each request, and locked for good when the node stops.
 	handlers sync.RWMutex
 	servers  sync.WaitGroup
+	// neighbours may be nil.
+	neighbours *room.Neighbours
 }
 
 func newNode(local *member.Local, cfg Config, env environment) *node {
@@ -98,6 +101,9 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	defer func() { err = errors.Join(err, n.local.DB.Close()) }()
 	if n.local.Self, err = member.BeginRun(n.local.DB, cfg.Name); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, err)
+	}
+	if n.neighbours, err = room.OpenNeighbours(cfg.SharedDisk, cfg.Name, cfg.Dir); err != nil {
+		return fmt.Errorf("shared-disk: %w", err)
 	}
 	defer n.shutDown()
 

@@ -38,7 +38,7 @@ func (n *node) upkeep() {
 	every(often, n.registrar.Keep)
 	every(often, n.registrar.Dismiss)
 	every(often, func() { n.registrar.Split(n.env.seats) })
-	every(often, n.data.MeasureRoom)
+	every(often, func() { n.data.MeasureRoom(n.neighbours.Accounts()) })
 	every(often, n.rebuild.CloseIfAsked)
 	every(time.Second, n.data.Compact)
 	every(5*time.Second, n.data.Shed)

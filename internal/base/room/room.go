@@ -76,6 +76,21 @@ func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
 	return more, max(0, free-kept)
 }
 
+// Without returns the disk as it will be once so many bytes have been removed.
+func (d Disk) Without(bytes int64) Disk { return Disk{d.Size, d.Free + bytes} }
+
+// ShareBefore is like Share while so many bytes are about to be removed, which may take long or fail.
+// Volumes are lent those only out of the first half of what the largest must leave, and spare has none of them.
+func (d Disk) ShareBefore(volumes []Volume, leaving int64) (more []int64, spare int64) {
+	more, spare = d.Share(volumes)
+	later, _ := d.Without(leaving).Share(volumes)
+	kept, _ := d.weigh(volumes)
+	for i := range more {
+		more[i] = max(more[i], min(later[i], d.unpromised(volumes)-kept/2))
+	}
+	return more, spare
+}
+
 // unpromised returns what is free once the volumes have all that they are owed. It may be negative.
 func (d Disk) unpromised(volumes []Volume) int64 {
 	free := d.Free

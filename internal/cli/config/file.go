@@ -40,6 +40,9 @@ type File struct {
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
 	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
+	// With SharedDisk, no actor's write fails while another node's copies or history fill the disk. It is off because a node usually has
+	// a disk of its own. Set it where workers, or a worker and a store node, do not. See journal/worker-disk.md.
+	SharedDisk string `yaml:"shared-disk,omitempty" for:"store worker" help:"directory, the same for all nodes on one disk, in which they account for it together"`
 	// HealthListen lets a probe that has no certificate ask. It is off because it opens a port to all who reach the host.
 	// Set it behind a balancer, or under Kubernetes. See journal/spot-notice.md.
 	HealthListen string `yaml:"health-listen,omitempty" for:"controller egress gateway store worker" help:"host:port on which to answer /healthz and /livez in plain HTTP (default: none)"`

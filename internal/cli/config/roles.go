@@ -60,7 +60,7 @@ func (f File) Worker() (worker.Config, error) {
 	c := worker.Config{
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
-		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
+		Hide: f.Hide, SharedDisk: f.SharedDisk, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
 		DenySandboxes: f.Sandboxes == "deny", Show: f.Show,
 		DrainOnStop: f.OnStop == "drain", StopTimeout: f.StopTimeout,
 	}
@@ -100,7 +100,7 @@ func (f File) Store() (store.Config, error) {
 	return store.Config{
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Listen: cmp.Or(f.Listen, hostPort("", StorePort)), Identity: id,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", StorePeerPort)), PeerAdvertise: f.PeerAdvertise, Peers: peers,
-		Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
+		SharedDisk: f.SharedDisk, Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
 		PreviousKey: pki.StoreKey{Access: f.S3PreviousAccessKey, Secret: f.S3PreviousSecretKey},
 	}, errors.Join(addresses("peer-advertise", f.PeerAdvertise), addresses("store-peers", peers...), f.checkBucket())
 }

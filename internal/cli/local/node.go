@@ -60,7 +60,7 @@ func (c *cluster) writeBundle(n node) error {
 	}
 	f.Dir = c.diskPath(n)
 	if n.role == pki.Store || n.role == pki.Worker {
-		f.Zone = c.zone(n)
+		f.Zone, f.SharedDisk = c.zone(n), c.path("disk")
 	}
 	if len(f.S3Endpoints) > 0 && len(authority.Shared.StorePeers) > 0 {
 		for _, later := range nodesOf(pki.Store, c.Stores)[min(len(authority.Shared.StorePeers), c.Stores):] {

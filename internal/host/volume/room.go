@@ -21,6 +21,8 @@ import (
 type Usage struct {
 	// Used is what its files have, dirty or unfetched, Unused the rest, and Held what the host's disk has.
 	Used, Unused, Held int64
+	// Full says that it has no inode left for the actor, or hardly a block, however little is withheld.
+	Full bool
 }
 
 // Usage never waits for a block.
@@ -30,7 +32,10 @@ func (v *Volume) Usage() (Usage, error) {
 	err := errors.Join(
 		withFD(v.root, func(fd int) error { return unix.Fstatfs(fd, &fs) }),
 		withFD(v.blocks.file, func(fd int) error { return unix.Fstat(fd, &blocks) }))
-	return Usage{int64(fs.Blocks-fs.Bfree) * fs.Bsize, int64(fs.Bfree) * fs.Bsize, blocks.Blocks * 512}, err
+	u := Usage{Used: int64(fs.Blocks-fs.Bfree) * fs.Bsize, Unused: int64(fs.Bfree) * fs.Bsize, Held: blocks.Blocks * 512}
+	const hardly = 256 << 10
+	u.Full = err == nil && (fs.Ffree == 0 || u.Unused < v.usualReserve()*page.Size+v.state.Size/rootShare+hardly)
+	return u, err
 }
 
 // Withhold has the file system keep n bytes of its free space from the actor, whose writes then fail with ENOSPC as

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -30,7 +31,7 @@ var (
 
 // openCopy returns an actor's warm copy, unless a takeover relies on that as it is.
 func (h *Host) openCopy(id string) (*warmCopy, error) {
-	if !hasRested(h.disk.short.Load()) { // It would drop the copy again, and be sent all of it for each cut.
+	if !h.ledger.TakesCuts() {
 		return nil, errNoRoom
 	}
 	h.mu.Lock()
@@ -42,7 +43,8 @@ func (h *Host) openCopy(id string) (*warmCopy, error) {
 	if w == nil {
 		w = h.warmCopyOfLocked(id)
 	}
-	w.used, w.followed, w.busy, w.kept = time.Now(), max(w.followed, 1), true, 0
+	w.used, w.followed, w.busy, w.kept = time.Now(), max(w.followed, 1), true, false
+	w.claim.Reserve(capacity.Busy, int64(w.followed))
 	return w, nil
 }
 
@@ -101,6 +103,7 @@ func (h *Host) Provisional(head heads.Head) heads.Provisional {
 	if w := h.warm[head.ID]; w != nil {
 		if cut := w.cache.After(head); cut.Generation > 0 {
 			w.held = time.Now()
+			w.claim.Pin(claimHold)
 			w.stopKeeping()
 			return cut
 		}
@@ -112,9 +115,13 @@ func (h *Host) Provisional(head heads.Head) heads.Provisional {
 // The fallback goes first, so that no host file takes its time or its room.
 func (h *Host) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) (heads.Provisional, error) {
 	defer h.scheduler.Restoring()()
-	fallback := h.warmCopyOf(id).cache.Fallback(cut)
+	w := h.warmCopyOf(id)
+	fallback := w.cache.Fallback(cut)
 	secured := fallback.Generation > 0 && h.uploadCut(ctx, id, fallback) == nil
 	err := h.uploadCut(ctx, id, cut)
+	if err == nil || secured {
+		w.claim.Pin(0)
+	}
 	if err != nil && secured {
 		slog.Warn("an actor goes on from an earlier cut of its follower's", "id", id, "reason", err)
 		return fallback, nil

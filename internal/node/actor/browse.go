@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -29,7 +30,6 @@ func (in builder) browse(ctx context.Context, plan life.Plan, how restore.Strate
 	if err != nil {
 		return err
 	}
-	in.throwaway, in.firstUsed = true, usage.Used
-	in.host.disk.add(in.parts)
+	in.shareDiskAs(capacity.Actor{Abort: in.cancel, FirstUsed: usage.Used})
 	return in.confined()
 }

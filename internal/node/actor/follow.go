@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
@@ -24,8 +25,6 @@ const (
 	// A copy is brought up to date when it is likely to lack followLag bytes, within these bounds.
 	followLag                   = 16 << 20
 	followSoonest, followLatest = 5 * time.Second, time.Minute
-	// The copies take at most one part in followShare of the room that is spare for further actors.
-	followShare = 3
 	// An actor is busy if its last few generations have stored more than this.
 	busyStored = 2 << 20
 )
@@ -118,6 +117,9 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 		h.mu.Unlock()
 		return 0, nil
 	}
+	if h.warm[id] == nil {
+		h.warmCopyOfLocked(id).claim.Reserve(capacity.Idle, 0)
+	}
 	w := h.warmCopyOfLocked(id)
 	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(w.ctx, keptWidth)))
 	defer cancel()
@@ -127,13 +129,14 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	w.stocking.Lock()
 	var busy bool
 	size, fetched, err := w.cache.Follow(ctx, func(recent uint64) uint64 {
-		busy = recent > busyStored
-		return h.roomToFollow(id, busy)
+		busy = recent > busyStored || w.cache.Receiving()
+		return uint64(w.claim.Room(followedKind(busy)))
 	})
 	w.stocking.Unlock()
 	if size > 0 {
 		h.mu.Lock()
-		w.followed, w.busy, w.kept = size, busy, 0
+		w.followed, w.busy, w.kept = size, busy, false
+		w.claim.Reserve(followedKind(busy), int64(size))
 		h.mu.Unlock()
 	}
 	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !w.cache.Receiving() {
@@ -153,17 +156,9 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	return fetched, err
 }
 
-// roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
-// cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.
-func (h *Host) roomToFollow(id string, busy bool) uint64 {
-	_, spare := h.Disk()
-	all, others := uint64(max(0, spare)), uint64(0)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, w := range h.warm {
-		if all += w.followed; w.id != id && (w.busy || !busy) {
-			others += w.followed
-		}
+func followedKind(busy bool) capacity.Kind {
+	if busy {
+		return capacity.Busy
 	}
-	return all/followShare - min(others, all/followShare)
+	return capacity.Idle
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -30,6 +31,7 @@ import (
 	"github.com/stet-run/stet/internal/host/share"
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/restore"
@@ -61,6 +63,8 @@ type Config struct {
 	Store   blob.Config
 	Network *network.Node
 	Fence   *fence.Fence
+	// SharedDisk, unless it is empty, is the directory of its [room.Neighbours].
+	SharedDisk string
 	// Hide lists host paths, besides Dir, that actors must not see.
 	Hide []string
 	// Show lists what every tenant sees of the host's /etc and /opt, beyond a fixed list.
@@ -97,8 +101,8 @@ type Host struct {
 	images     *imageCache
 	budget     *stage.Budget
 	scheduler  *sched.Scheduler
-	disk       disk
 	wave       *restore.Wave
+	ledger     *capacity.Ledger
 	following  following
 	shares     *share.Table
 	recoveries recoveries
@@ -157,11 +161,15 @@ func OpenHost(config Config) (*Host, error) {
 	go engine.Prepare()
 	volume.Warm()
 	go func() { _ = devnum.Hold() }() // The first start reports a failure.
-	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
+	neighbours, err := room.OpenNeighbours(config.SharedDisk, config.Node, h.config.Dir)
+	if err != nil {
 		return nil, err
 	}
-	h.disk.joined = make(chan struct{}, 1)
-	go h.shareDisk()
+	h.ledger = capacity.New(h.config.Dir, neighbours)
+	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo, h.ledger); err != nil {
+		return nil, err
+	}
+	go h.ledger.Run(h.ctx)
 	go h.keepFollowing()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		if err := h.repo.Packs.GetHostFile(ctx, f.Hash, w); err != nil {
@@ -209,7 +217,8 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			go in.watchParts()
 			go in.watchProgram()
 			in.running.Go(in.resumeOnceFollowed)
-			h.disk.add(in.parts)
+			in.shareDisk()
+			in.claimSpool()
 			mu.Lock()
 			defer mu.Unlock()
 			alive = append(alive, in)

@@ -10,11 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
@@ -28,22 +27,24 @@ const (
 
 // An imageCache is the node's copies of images, each a cache that all its actors read.
 type imageCache struct {
-	dir  string
-	repo *snapshot.Repo
+	dir    string
+	repo   *snapshot.Repo
+	ledger *capacity.Ledger
 
 	mu     sync.Mutex
 	copies map[string]*imageCopy // by build
 }
 
 type imageCopy struct {
+	claim  *capacity.Claim
 	users  int
 	expiry *time.Timer
 	// stop ends the fetching, and is nil before that has begun.
 	stop func()
 }
 
-func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
-	c := &imageCache{dir: dir, repo: repo, copies: map[string]*imageCopy{}}
+func openImageCache(dir string, repo *snapshot.Repo, ledger *capacity.Ledger) (*imageCache, error) {
+	c := &imageCache{dir: dir, repo: repo, ledger: ledger, copies: map[string]*imageCopy{}}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -59,52 +60,20 @@ func (c *imageCache) cache(build string) string { return filepath.Join(c.dir, fi
 func (c *imageCache) copyLocked(build string) *imageCopy {
 	if c.copies[build] == nil {
 		m := &imageCopy{}
-		m.expiry = time.AfterFunc(keepImage, func() {
+		dropUnused := func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if m.users == 0 && c.copies[build] == m {
 				if delete(c.copies, build); m.stop != nil {
 					m.stop()
 				}
-				removeCache(c.cache(build))
+				m.claim.Remove()
 			}
-		})
+		}
+		m.claim, m.expiry = c.ledger.Claim(c.cache(build), capacity.UnusedImage, dropUnused), time.AfterFunc(keepImage, dropUnused)
 		c.copies[build] = m
 	}
 	return c.copies[build]
-}
-
-// dropUnused removes the copies that no actor reads.
-func (c *imageCache) dropUnused() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, m := range c.copies {
-		if m.users == 0 {
-			m.expiry.Reset(0)
-		}
-	}
-}
-
-// unusedSize returns the bytes that dropUnused would free.
-func (c *imageCache) unusedSize() (size int64) {
-	var dirs []string
-	c.mu.Lock()
-	for build, m := range c.copies {
-		if m.users == 0 {
-			dirs = append(dirs, c.cache(build))
-		}
-	}
-	c.mu.Unlock()
-	for _, dir := range dirs {
-		packs, _ := os.ReadDir(dir) // It may have expired.
-		for _, pack := range packs {
-			var st unix.Stat_t
-			if unix.Stat(filepath.Join(dir, pack.Name()), &st) == nil {
-				size += st.Blocks * 512
-			}
-		}
-	}
-	return size
 }
 
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
@@ -113,10 +82,13 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 	defer c.mu.Unlock()
 	m := c.copyLocked(build)
 	m.users++
+	m.claim.Reserve(capacity.Needed, 0)
 	context.AfterFunc(ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		m.users--
+		if m.users--; m.users == 0 {
+			m.claim.Reserve(capacity.UnusedImage, 0)
+		}
 		m.expiry.Reset(keepImage)
 	})
 	if m.stop == nil {

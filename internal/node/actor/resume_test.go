@@ -27,7 +27,7 @@ func TestAnInheritedSwapKeepsItsLabelAndSavesNoMomentOfTheNextWorker(t *testing.
 	var cluster version.Cluster
 	cluster.Raise(version.Current)
 	repo, ctx := snapshot.NewRepo(blobtest.NewMemory()).WithVersion(&cluster), t.Context()
-	host := &Host{config: Config{Dir: t.TempDir()}, scheduler: sched.New(sched.Config{Bandwidth: 1, Processors: 1, Policy: sched.EqualShares})}
+	host := &Host{config: Config{Dir: t.TempDir()}, ledger: capacity.New("", nil), scheduler: sched.New(sched.Config{Bandwidth: 1, Processors: 1, Policy: sched.EqualShares})}
 	in := host.newInstance(record{ID: "a"})
 	defer in.cancel(nil)
 	must(os.MkdirAll(in.dir, 0o700))

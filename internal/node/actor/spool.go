@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/chans"
-	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -24,7 +24,7 @@ import (
 // spoolDir is in an instance's directory.
 const spoolDir = "spool"
 
-// spoolRest is how long an instance does without provisional cuts after the disk has refused one, and a follower after its disk was short of room.
+// spoolRest is how long an instance does without provisional cuts after the disk has refused one.
 const spoolRest = time.Minute
 
 // With its dead pages and the cut that is being written, a spool takes up to spoolGrowth times what the store lacks.
@@ -84,30 +84,29 @@ func (s feedSource) UnsavedHostFiles(files []fileref.HostFile) map[string]int64 
 
 // mayRunAhead needs a volume that can make up for the loss of the spool. A new worker does not wait to be told of the follower.
 func (in *saver) mayRunAhead() bool {
-	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.disk.spare.Load() >= in.spool.needed.Load()
+	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.ledger.MaySpool(in.spool.needed.Load())
 	return (in.feed.Followed() || in.spool.inherited.Load()) && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
 }
 
 func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }
 
-// emptySpools has every instance store what it has spooled. It does not wait.
-func (h *Host) emptySpools() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, in := range h.instances {
+// claimSpool has the instance store what it has spooled whenever volumes need that room.
+func (in *saver) claimSpool() {
+	claim := in.host.ledger.Claim(in.path(spoolDir), capacity.Spool, func() {
 		if !in.spool.crowded.Swap(true) {
 			in.tell(func(m *save.Machine) {
 				in.spool.crowded.Store(false)
 				m.Crowded()
 			})
 		}
-	}
+	})
+	context.AfterFunc(in.ctx, claim.Release)
 }
 
 // noteSpoolEvicted keeps a spool that gives its room back from growing again before it fits.
 func (in *saver) noteSpoolEvicted() {
 	backlog, _ := in.writer.Load().Backlog()
-	in.spool.needed.Store(room.Of(in.host.config.Dir).Floor() + spoolGrowth*int64(backlog.StoredBytes))
+	in.spool.needed.Store(spoolGrowth * int64(backlog.StoredBytes))
 }
 
 // openSpool gives a new writer the instance's spool. The volume has forgotten the changes that an earlier worker has put there.

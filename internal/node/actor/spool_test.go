@@ -7,6 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -35,7 +36,7 @@ func TestAVolumeThatCouldNotMakeUpForItsSpoolDoesNotRunAhead(t *testing.T) {
 	_, err = writer.Commit(ctx, upload, snapshot.CommitOptions{})
 	must(err)
 
-	in := &saver{parts: &parts{host: &Host{}, volume: &volume.Volume{}}}
+	in := &saver{parts: &parts{host: &Host{ledger: capacity.New("", nil)}, volume: &volume.Volume{}}}
 	in.writer.Store(writer)
 	in.feed = ship.NewFeed("a", nil)
 	in.feed.SetFollower(new(ship.Sender).Follower("elsewhere", "a"))

@@ -202,8 +202,9 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 // markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
 func (in *Instance) markRunning() error {
 	go in.watchProgram()
-	in.host.disk.add(in.parts)
 	in.record.InitAlone = in.tree.Session(mainSession) == nil
+	in.shareDisk()
+	in.claimSpool()
 	in.record.Started, in.record.SinceBoot = time.Now(), fence.Now()
 	in.updateStatus(func(s *Status) { s.Started = in.record.Started })
 	data, err := json.Marshal(in.record)

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/hostproc"
@@ -33,8 +32,6 @@ const (
 	trialWidth, trialTurn, trialPatience = 4, 2 * time.Second, 20 * time.Second
 	// Each trial that has run out of time doubles the patience for that instance, up to mostDoublings times.
 	mostDoublings = 3
-	// trialSpareMemory is what a trial leaves available on the host.
-	trialSpareMemory = 256 << 20
 	// hastyPatience is what a trial has left after [Instance.Hurry].
 	hastyPatience = time.Second
 	// A cut for a follower needs no store, so its trial waits only storePatience for one that is silent.
@@ -73,7 +70,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, 
 	defer blob.Advanced(ctx)
 
 	footprint, r := in.footprint(changes), in.record
-	if has, _ := in.sandbox.Cgroup().Resident(); !h.hasRoomForTrial(has.Shared) { // It fails only as the instance ends.
+	if has, _ := in.sandbox.Cgroup().Resident(); !h.ledger.MayTry(has.Shared) { // It fails only as the instance ends.
 		return errNoCopyRoom
 	}
 	r.ID, r.Spec.Memory = trialPrefix+format.NewID(), footprint.MemoryToRestore(in.sizing.memory.Load())
@@ -125,16 +122,10 @@ func asMistrial(cause error) error {
 	return fmt.Errorf("%w: %w", errMistrial, cause)
 }
 
-// hasRoomForTrial reports whether a copy may take more, and so many bytes of memory for certain. Most take little of either.
-func (h *Host) hasRoomForTrial(memory int64) bool {
-	disk := room.Of(h.config.Dir)
-	return disk.Free > disk.Floor()/4 && availableMemory() > uint64(memory)+trialSpareMemory
-}
-
 // endWithoutRoom ends a trial before it has taken the last of the host's disk or memory.
 func (in *Instance) endWithoutRoom() {
 	for timers.Sleep(in.ctx, 20*time.Millisecond) == nil {
-		if !in.host.hasRoomForTrial(0) {
+		if !in.host.ledger.MayTry(0) {
 			in.cancel(errNoCopyRoom)
 		}
 	}

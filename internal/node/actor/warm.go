@@ -1,22 +1,18 @@
 package actor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -27,9 +23,7 @@ import (
 const (
 	// warmFor is how long a warm copy waits for an actor that is neither here nor suspended.
 	warmFor = 2 * time.Minute
-	// The copies of suspended actors take at most keptBytes, and one part in keptShare of the disk's room.
-	keptBytes, keptShare = 32 << 30, 4
-	// They are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth, and its mirror mirrorWidth.
+	// The copies of suspended actors are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth, and its mirror mirrorWidth.
 	suspendedWidth, keptWidth, mirrorWidth = 8, 4, 2
 )
 
@@ -41,6 +35,7 @@ type warmCopy struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	claim  *capacity.Claim
 	memory preloaded
 	mirror mirror
 
@@ -51,8 +46,8 @@ type warmCopy struct {
 	// Host.mu guards the rest.
 	used    time.Time
 	standby *helpers
-	// kept is its size, once its actor has been suspended here.
-	kept uint64
+	// kept says that its actor has been suspended here.
+	kept bool
 	// followed is its size, if it is that of a followed actor, which may be busy.
 	followed uint64
 	busy     bool
@@ -80,6 +75,9 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	ctx = page.WithTurns(ctx, h.wave.Yielder())
 	endsRound := w.stocked // The first call is followed by a round in any case.
 	head, saved, err := w.cache.StockAll(ctx)
+	if w.ctx.Err() != nil { // Volumes have needed the copy's room, and the rebuild reads the store.
+		return nil
+	}
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
 	if w.stocked = err == nil; w.stocked && w.cache.After(head).Generation == 0 {
 		w.memory.update(ctx, saved, head.Spec.Memory)
@@ -98,7 +96,9 @@ func (h *Host) packsFor(head heads.Head) *packstore.Store {
 	if head.Parent == "" {
 		return h.repo.Packs
 	}
-	return h.repo.Packs.WithInherited(h.warmCopyOf(familyPrefix+head.FirstName).dir, head.ID)
+	family := h.warmCopyOf(familyPrefix + head.FirstName)
+	family.claim.Reserve(capacity.Cache, 0)
+	return h.repo.Packs.WithInherited(family.dir, head.ID)
 }
 
 // AddPack takes a pack of an actor that is about to move here, straight from its worker.
@@ -119,6 +119,9 @@ func (h *Host) warmCopyOfLocked(id string) *warmCopy {
 		w = &warmCopy{id: id, dir: filepath.Join(h.warmDir(), format.NewID()), stopKeeping: func() {}}
 		_ = os.MkdirAll(w.dir, 0o700) // Without it the store has every page.
 		w.ctx, w.cancel = context.WithCancel(h.ctx)
+		w.claim = h.ledger.Claim(w.dir, capacity.Busy, func() { h.drop(w) })
+		w.mirror.claim = h.ledger.Claim(w.dir+mirrorSuffix, capacity.Mirror, func() { h.dropMirror(w) })
+		w.memory.ledger = h.ledger
 		h.warm[id], w.cache = w, h.repo.NewCache(id, w.dir)
 		go h.expire(w)
 	}
@@ -137,7 +140,7 @@ func (h *Host) expire(w *warmCopy) {
 		}
 		h.mu.Lock()
 		wanted = h.instances[w.id] != nil || time.Since(w.used) < warmFor
-		kept := w.kept > 0
+		kept := w.kept
 		h.mu.Unlock()
 		if cut := w.cache.Provisional(); !wanted && (kept || cut.Generation > 0) {
 			head, err := h.repo.Heads.Get(w.ctx, w.id)
@@ -150,9 +153,12 @@ func (h *Host) expire(w *warmCopy) {
 // drop forgets a warm copy, and removes it in the background.
 func (h *Host) drop(w *warmCopy) {
 	h.mu.Lock()
-	if w.cancel(); h.warm[w.id] == w {
-		delete(h.warm, w.id)
+	if h.warm[w.id] != w { // It has been dropped already.
+		h.mu.Unlock()
+		return
 	}
+	w.cancel()
+	delete(h.warm, w.id)
 	standby := w.standby
 	w.standby = nil
 	h.mu.Unlock()
@@ -163,7 +169,9 @@ func (h *Host) drop(w *warmCopy) {
 		w.stocking.Lock()
 		defer w.stocking.Unlock()
 		w.memory.drop()
-		removeCache(w.dir)
+		h.dropMirror(w)
+		w.mirror.claim.Release()
+		w.claim.Remove()
 	}()
 }
 
@@ -192,7 +200,7 @@ func (in *parts) cache() string {
 // which has slept here stays, so that its next suspension fetches only what has changed.
 func (in *parts) dropWarm(unlessKept bool) {
 	in.host.mu.Lock()
-	stays := in.warmCopy == nil || unlessKept && in.warmCopy.kept > 0
+	stays := in.warmCopy == nil || unlessKept && in.warmCopy.kept
 	in.host.mu.Unlock()
 	if !stays {
 		in.host.drop(in.warmCopy)
@@ -223,53 +231,17 @@ func (h *Host) keep(id string) {
 			return
 		}
 		defer h.keeping.Release(1)
-		room := h.roomToKeep()
+		w.claim.Reserve(capacity.Suspended, 0)
 		w.stocking.Lock()
-		size, err := w.cache.Stock(ctx, room)
+		size, err := w.cache.Stock(ctx, uint64(w.claim.Room(capacity.Suspended)))
 		w.stocking.Unlock()
 		if err != nil && !errors.Is(err, context.Canceled) {
 			slog.Info("a suspended actor stays cold", "id", id, "reason", err)
 			h.drop(w)
 			return
 		}
-		for _, old := range h.noteKept(w, size, room) {
-			h.drop(old)
-		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		w.kept, w.followed = w.kept || size > 0, 0
 	}()
-}
-
-// roomToKeep returns the bytes that the copies of suspended actors may take in all.
-func (h *Host) roomToKeep() uint64 {
-	var disk unix.Statfs_t
-	_ = unix.Statfs(h.config.Dir, &disk) // A disk that cannot say has no room.
-	room := disk.Bavail * uint64(disk.Bsize)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, w := range h.warm {
-		room += w.kept
-	}
-	return min(room/keptShare, keptBytes)
-}
-
-// noteKept records the size of a copy, and returns the least recently used ones that no longer fit.
-func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	w.kept, w.followed = cmp.Or(size, w.kept), 0
-	var sum uint64
-	for _, w := range slices.SortedFunc(maps.Values(h.warm), func(a, b *warmCopy) int { return b.used.Compare(a.used) }) {
-		if sum += w.kept; sum > room && w.kept > 0 {
-			surplus = append(surplus, w)
-		}
-	}
-	return surplus
-}
-
-func removeCache(dir string) {
-	if gone := dir + ".gone"; os.Rename(dir, gone) == nil { // So that nothing more is written to it.
-		dir = gone
-	}
-	if err := os.RemoveAll(dir); err != nil {
-		slog.Warn("remove a warm copy", "error", err)
-	}
 }

@@ -143,7 +143,7 @@ func openHost(c Config) (_ *realHost, err error) {
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
 		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, Show: c.Show, DenySandboxes: c.DenySandboxes,
-		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster, Keys: c.keys,
+		SharedDisk: c.SharedDisk, Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster, Keys: c.keys,
 	})
 	return h, err
 }

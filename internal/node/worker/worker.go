@@ -68,6 +68,8 @@ type Config struct {
 	DenySandboxes bool
 	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.
 	Memory int64
+	// SharedDisk, unless it is empty, is where the nodes that share its disk keep their accounts of that.
+	SharedDisk string
 	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -18,8 +19,8 @@ const shortFrom, scarceFrom = 0.75, 0.85
 // The whole store's room is left out of one measurement for each nodesPerSkip nodes, so that its cost does not grow with them. Their news is far older anyway.
 const nodesPerSkip = 32
 
-// MeasureRoom notes how full this node is, and the store.
-func (svc *Service) MeasureRoom() {
+// MeasureRoom notes how full this node is, and the store. Workers has the accounts of those that share its disk.
+func (svc *Service) MeasureRoom(workers []room.Account) {
 	owed := svc.owed() // First, so that a copy which arrives meanwhile is not missed.
 	blobs, free, err := svc.blobs.Room()
 	if err != nil {
@@ -27,6 +28,11 @@ func (svc *Service) MeasureRoom() {
 	}
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
 	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
+	// Workers refuse their actors' writes long before the disk is full, so history and dead bytes go once the room
+	// that they have to spare is less than one replica: then a store on that disk alone has three quarters of what it may take.
+	if slices.ContainsFunc(workers, func(a room.Account) bool { return a.Spare < used }) {
+		mine.Share = max(mine.Share, shortFrom)
+	}
 	mine.Dead = svc.blobs.Shards().Dead()
 	svc.view.SetFill(mine)
 	if svc.skips--; svc.skips >= 0 {
@@ -35,13 +41,13 @@ func (svc *Service) MeasureRoom() {
 	svc.skips = len(svc.view.Roster().Members) / nodesPerSkip
 	svc.vacancy.Store(svc.measureVacancy(mine, blobs+owed))
 
-	worst, room := svc.fullestGroup(), blob.Ample
+	worst, left := svc.fullestGroup(), blob.Ample
 	if worst >= scarceFrom {
-		room = blob.Scarce
+		left = blob.Scarce
 	} else if worst >= shortFrom {
-		room = blob.Short
+		left = blob.Short
 	}
-	svc.room.Store(int32(room))
+	svc.room.Store(int32(left))
 }
 
 func (svc *Service) owed() int64 { return svc.keeper.Owed() + svc.shards.Owed() }

@@ -105,7 +105,7 @@ var Bugs = []Bug{
 		"internal/control/service/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
 	}}},
 	{"shortage-ends-oldest", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
-		"internal/node/actor/disk.go", "if spare < d.Floor() {", "if spare < d.Floor() { if len(instances) > 1 { instances[0].cancel(context.DeadlineExceeded) }",
+		"internal/node/actor/disk.go", "func(reason string) {", "func(reason string) { for _, other := range in.host.instances { if other.parts != in { other.cancel(context.DeadlineExceeded); break } };",
 	}}},
 	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
