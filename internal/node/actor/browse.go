@@ -16,7 +16,7 @@ var errNoFiles = errors.New("it exited under an earlier release, which kept no f
 
 // browse builds the files of saved and none of its processes. Commands can be started there. With no
 // lease and no writer, they reach no network and nothing of them is kept.
-func (in builder) browse(ctx context.Context, plan life.Plan, how restore.Strategy, saved *packstore.Generation, with *helpers) error {
+func (in builder) browse(ctx context.Context, plan life.Plan, how restore.Strategy, saved *packstore.Generation, with *restore.Helpers) error {
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		if plan.From.Final {
 			return &StartError{errNoFiles}

@@ -26,9 +26,7 @@ func (in *parts) shareDiskAs(a capacity.Actor) {
 	a.Short = func(reason string) { in.event("disk", "%s", reason) }
 	in.stage.ShareDisk(in.host.ledger.Volumes)
 	in.share.Store(in.host.ledger.Join(in.ctx, a))
-	if in.warmCopy != nil { // It stays until the volume's turn to load.
-		in.warmCopy.claim.Reserve(capacity.Cache, 0)
-	}
+	in.warmCopy.Started()
 }
 
 func (in *parts) diskRoom() int64 {

@@ -1,8 +1,17 @@
 // Package actor runs actors on one node. An [Instance] has parts (a volume, a sandbox and
 // the engine), which a builder makes, and a saver that keeps its actor saved until it ends.
 //
-// The package makes no decision about where an actor runs, nor about the order of an instance's steps. Each instance has one
-// goroutine that takes all its cuts and commits, so those never overlap.
+// The package decides little. Package life orders an instance's steps, save its cuts and commits, and restore how it is rebuilt.
+// Package replica has the copies of other workers' actors, ship what those workers are sent, and capacity the account of the disk.
+// Each instance has one goroutine that takes all its cuts and commits, so those never overlap.
+//
+// Lock order:
+//
+//	Host.mu
+//	  the lock of the sched.Scheduler, and those of package replica
+//	    mailbox.mu
+//
+// parts.mu and watermark.mu are leaves.
 package actor
 
 import (
@@ -34,6 +43,7 @@ import (
 	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/replica"
 	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -103,11 +113,9 @@ type Host struct {
 	scheduler  *sched.Scheduler
 	wave       *restore.Wave
 	ledger     *capacity.Ledger
-	following  following
+	replicas   *replica.Set
 	shares     *share.Table
 	recoveries recoveries
-	// keeping is held while a suspended actor's warm copy is fetched, and mirroring while the mirror of one that is not hot is updated.
-	keeping, mirroring *semaphore.Weighted
 	// trying has the turns for trial restores.
 	trying  *semaphore.Weighted
 	ballast []byte
@@ -117,7 +125,6 @@ type Host struct {
 
 	mu        sync.Mutex // guards the fields below
 	instances map[string]*Instance
-	warm      map[string]*warmCopy
 	// savedFiles has, for the hash of a host file, the turn to store it.
 	savedFiles map[string]*savedFile
 }
@@ -141,11 +148,12 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		wave: restore.NewWave(), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), trying: semaphore.NewWeighted(trialWidth),
-		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
+		wave: restore.NewWave(), trying: semaphore.NewWeighted(trialWidth),
+		instances: map[string]*Instance{}, savedFiles: map[string]*savedFile{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
+	const warmDir = "warm"
+	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(filepath.Join(config.Dir, warmDir))); err != nil {
 		return nil, err
 	}
 	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
@@ -170,7 +178,6 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	go h.ledger.Run(h.ctx)
-	go h.keepFollowing()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		if err := h.repo.Packs.GetHostFile(ctx, f.Hash, w); err != nil {
 			return fmt.Errorf("%w: %w", errHostFile, err)
@@ -182,7 +189,11 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.usedPaths = make(chan string, 64)
 	go h.learnHostFiles()
-	go h.renewHostFiles()
+	h.replicas = replica.New(h.ctx, replica.Config{
+		Dir: filepath.Join(h.config.Dir, warmDir), Repo: h.repo, Ledger: h.ledger, Wave: h.wave, Scheduler: scheduler,
+		HostFiles: h.hostFiles, Launch: h.launchHelpers, StoreHostFiles: h.putHostFiles,
+	})
+	go h.replicas.Run()
 	go func() { _, _ = h.openFileProgram() }() // The first file call tries again.
 	go h.watchRecoveries()
 	return h, nil
@@ -235,6 +246,7 @@ func (h *Host) claim(ctx context.Context, in *Instance) error {
 		old := h.instances[in.ID()]
 		if old == nil {
 			h.instances[in.ID()] = in
+			h.replicas.SetHere(in.ID(), true)
 		}
 		h.mu.Unlock()
 		if old == nil {
@@ -252,6 +264,7 @@ func (h *Host) forget(in *Instance) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.instances, in.ID())
+	h.replicas.SetHere(in.ID(), false)
 }
 
 // ErrDetached is the error of an instance that [Host.Close] left running.

@@ -28,6 +28,16 @@ func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile) error {
 	return h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
 }
 
+// putHostFiles stores the files with those hashes and sizes.
+func (h *Host) putHostFiles(ctx context.Context, files map[string]int64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(hostFileUploads)
+	for hash, size := range files {
+		group.Go(func() error { return h.putHostFile(ctx, fileref.HostFile{Hash: hash, Size: size}) })
+	}
+	return group.Wait()
+}
+
 // saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store, and so goes on in the background. The files that are
 // not yet saved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
 func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostFile) error {

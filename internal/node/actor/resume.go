@@ -44,7 +44,7 @@ func (in *saver) resumeAhead(head *heads.Head) bool {
 		}
 		ctx, cancel := context.WithTimeout(in.ctx, resumePatience)
 		defer cancel()
-		writer, err := in.host.repo.WithCache(in.cache()).ResumeWriter(ctx, in.record.Ring, packstore.NewSpool(in.path(spoolDir)), head)
+		writer, err := in.host.repo.WithCache(in.warmCopy.Dir()).ResumeWriter(ctx, in.record.Ring, packstore.NewSpool(in.path(spoolDir)), head)
 		if err != nil || !in.recalls(writer) {
 			if !errors.Is(err, fs.ErrNotExist) {
 				slog.Info("an actor's follower gets no cut before its next commit", "actor", in.record.Spec.Name, "reason", err)

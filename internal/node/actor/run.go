@@ -28,7 +28,7 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	repo := in.host.repo.WithCache(in.cache())
+	repo := in.host.repo.WithCache(in.warmCopy.Dir())
 	head.Ring = in.record.Ring
 	writer, _, err := repo.NewWriter(ctx, head)
 	if err == nil && in.awaitedBy(writer.Head()) {

@@ -71,18 +71,19 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
-	helpers := b.takeWarm()
-	defer helpers.dismiss()
+	warm, helpers := in.host.replicas.Take(in.ID())
+	in.warmCopy = warm
+	defer helpers.Dismiss()
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.host.packsFor(plan.Head).WithCache(in.cache()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
+	saved, err := in.host.replicas.PacksFor(plan.Head).WithCache(in.warmCopy.Dir()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
 	in.record.Files = saved.Manifest.Footprint.Files
-	in.warmCopy.topUp(ctx, saved)
-	if err := helpers.await(); err != nil {
+	in.warmCopy.TopUp(ctx, saved)
+	if err := helpers.Await(); err != nil {
 		return err
 	}
 	opened := time.Now()

@@ -157,12 +157,12 @@ func (in *Instance) rebuildOnTrial(ctx context.Context, state []byte, pages tria
 // buildForTrial is [builder.build] for a trial. Its volume fetches only what the restore reads.
 func (in *Instance) buildForTrial(ctx context.Context, state []byte, pages trialSource, firstName string) error {
 	b, with := builder{in.parts}, in.host.launchHelpers(in.ID())
-	defer with.dismiss()
+	defer with.Dismiss()
 	needs, err := engine.Describe(state)
-	if err := errors.Join(err, os.MkdirAll(in.dir, 0o700), b.writeRunDir(), with.await()); err != nil {
+	if err := errors.Join(err, os.MkdirAll(in.dir, 0o700), b.writeRunDir(), with.Await()); err != nil {
 		return err
 	}
-	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: in.record.Spec.Disk, Revive: needs.Revive, Check: volume.IfUnknown, Brief: true, Server: with.server}
+	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: in.record.Spec.Disk, Revive: needs.Revive, Check: volume.IfUnknown, Brief: true, Server: with.Server}
 	if disk.Unlinked, err = readWhole(ctx, pages.Space(volume.UnlinkedSpace)); err != nil {
 		return err
 	}

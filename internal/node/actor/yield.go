@@ -14,9 +14,7 @@ const collectionWake = 10 * time.Second
 // Yield leaves the store to failovers until a time.
 func (h *Host) Yield(until time.Time) {
 	Yield(h.scheduler, h.repo, until)
-	h.following.mu.Lock()
-	defer h.following.mu.Unlock()
-	h.following.heldUntil = until.Add(collectionWake)
+	h.replicas.HoldBack(until.Add(collectionWake))
 }
 
 // Yield is [Host.Yield] for a host with that scheduler and repo.

@@ -177,11 +177,15 @@ func (h *realHost) DiskForRestores() int64 { return h.actors.DiskForRestores() }
 
 func (h *realHost) CPU() engine.Features { return h.actors.Features() }
 
-func (h *realHost) AddPack(id, key string, pack []byte) error { return h.actors.AddPack(id, key, pack) }
+func (h *realHost) AddPack(id, key string, pack []byte) error {
+	return h.actors.Replicas().AddPack(id, key, pack)
+}
 
-func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
+func (h *realHost) Warm(ctx context.Context, id string) error {
+	return h.actors.Replicas().Warm(ctx, id)
+}
 
-func (h *realHost) Follow(ids []string) { h.actors.Follow(ids) }
+func (h *realHost) Follow(ids []string) { h.actors.Replicas().Follow(ids) }
 
 func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
 	found, err := h.actors.Recover(ctx)

@@ -31,6 +31,6 @@ func (w *worker) servePacks(mux *http.ServeMux) {
 	server := ship.Server{Mux: mux, Guard: w.whileHealthy}
 	server.ServeMoves(w.host.AddPack)
 	if host := w.actors(); host != nil {
-		server.ServeFollower(host)
+		server.ServeFollower(host.Replicas())
 	}
 }

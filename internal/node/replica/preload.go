@@ -1,4 +1,4 @@
-package actor
+package replica
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/preload"
 	"github.com/stet-run/stet/internal/node/capacity"
-	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -65,8 +64,6 @@ func (p *preloaded) forgetChangesLocked(g *packstore.Generation, names []string)
 	p.of = g
 }
 
-// handOver returns a generation's spaces, with the pages that have not changed in it taken from here.
-// It gives those up for good, and the caller must call done once it has no more use for them.
 func (p *preloaded) handOver(g *packstore.Generation) (src page.Source, done func()) {
 	if !p.mu.TryLock() { // The round of a move that was called off must not hold up a restore.
 		return g, func() {}
@@ -93,20 +90,13 @@ func (p *preloaded) drop() {
 	}
 }
 
-// restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
-func (in builder) restoreProcesses(ctx context.Context, saved *packstore.Generation, how restore.Strategy) error {
-	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
-	// A rehearsal need not fill memory that has just been read whole, and would fit even if no page were
-	// shared. That is most of what it, and its end, would add to the blackout.
-	if how.MayBeHollow && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8) {
-		in.tree.LeaveHollow()
-		return in.tree.Restore(ctx, saved.State, saved)
-	}
-	src, done := memory.handOver(saved)
-	err := in.restoreTree(ctx, saved, src, how)
-	go func() {
-		in.loading.Wait()
-		done()
-	}()
-	return err
+// Preload brings the copy's memory up to a generation, and reports whether it holds all of that. It holds none of one that has more than limit.
+func (c *Copy) Preload(ctx context.Context, g *packstore.Generation, limit int64) bool {
+	return c.memory.update(ctx, g, limit)
+}
+
+// HandOverMemory returns a generation's spaces, with the pages that have not changed in it taken from the copy.
+// The copy gives those up for good, and the caller must call done once it has no more use for them.
+func (c *Copy) HandOverMemory(g *packstore.Generation) (src page.Source, done func()) {
+	return c.memory.handOver(g)
 }

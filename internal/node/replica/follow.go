@@ -1,4 +1,4 @@
-package actor
+package replica
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
-// A worker follows the actors that it is likely to take over: it keeps their packs in warm copies. See journal/followers.md.
+// A worker follows the actors that it is likely to take over: it keeps their packs in copies. See journal/followers.md.
 const (
 	// followAfter spares the store an actor's first seconds, in which it may be one of many that have just failed over.
 	followAfter = 10 * time.Second
@@ -37,40 +37,49 @@ type following struct {
 	heldUntil time.Time
 }
 
-// A followed belongs to [Host.keepFollowing] once it is listed.
+// A followed belongs to [Set.keepFollowing] once it is listed.
 type followed struct {
 	id        string
 	last, due time.Time
 }
 
 // Follow replaces the list of the actors to follow. The copies of others expire, or go sooner if their actors have ended.
-func (h *Host) Follow(ids []string) {
-	f := &h.following
+func (s *Set) Follow(ids []string) {
+	f := &s.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.byID
 	f.byID = make(map[string]*followed, len(ids))
 	for _, id := range ids {
-		if f.byID[id] = old[id]; old[id] == nil {
+		f.byID[id] = old[id]
+		if old[id] == nil {
 			f.byID[id] = &followed{id: id, due: time.Now().Add(followAfter)}
 		}
 	}
 	if left := slices.DeleteFunc(slices.Collect(maps.Keys(old)), func(id string) bool { return f.byID[id] != nil }); len(left) > 0 {
-		time.AfterFunc(followSoonest, func() { h.dropEnded(left) })
+		time.AfterFunc(followSoonest, func() { s.dropEnded(left) })
 	}
 }
 
+// HoldBack has no copy brought up to date before a time.
+func (s *Set) HoldBack(until time.Time) {
+	s.following.mu.Lock()
+	defer s.following.mu.Unlock()
+	s.following.heldUntil = until
+}
+
 // dropEnded gives the room of those actors that have exited or been removed to other copies.
-func (h *Host) dropEnded(ids []string) {
+func (s *Set) dropEnded(ids []string) {
 	for _, id := range ids {
-		h.mu.Lock()
-		w := h.warm[id]
-		unused := w != nil && h.instances[id] == nil
-		if h.mu.Unlock(); !unused {
+		s.mu.Lock()
+		c := s.copies[id]
+		unused := c != nil && !s.here[id]
+		s.mu.Unlock()
+		if !unused {
 			continue
 		}
-		if head, err := h.repo.Heads.Get(w.ctx, id); errors.Is(err, heads.ErrNotFound) || err == nil && (head.State == heads.Removed || head.State == heads.Exited) {
-			h.drop(w)
+		if head, err := s.Repo.Heads.Get(c.ctx, id); errors.Is(err, heads.ErrNotFound) || err == nil && (head.State == heads.Removed || head.State == heads.Exited) {
+			s.Drop(c)
 		}
 	}
 }
@@ -88,12 +97,12 @@ func (f *following) next() (next *followed) {
 	return next
 }
 
-// keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the host is closed.
-func (h *Host) keepFollowing() {
-	for timers.Sleep(h.ctx, time.Second) == nil {
-		for a := h.following.next(); a != nil && h.wave.Calm(); a = h.following.next() {
+// keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the set's context ends.
+func (s *Set) keepFollowing() {
+	for timers.Sleep(s.ctx, time.Second) == nil {
+		for a := s.following.next(); a != nil && s.Wave.Calm(); a = s.following.next() {
 			began := time.Now()
-			fetched, err := h.follow(a.id)
+			fetched, err := s.follow(a.id)
 			wait := followSoonest
 			if errors.Is(err, packstore.ErrTooLarge) {
 				wait = followLatest
@@ -111,49 +120,58 @@ func (h *Host) keepFollowing() {
 }
 
 // follow brings one copy up to date, unless its actor is here. One that is being sent packs counts as far behind, since it grows as fast.
-func (h *Host) follow(id string) (fetched uint64, _ error) {
-	h.mu.Lock()
-	if w := h.warm[id]; h.instances[id] != nil || w != nil && time.Since(w.held) < claimHold {
-		h.mu.Unlock()
+func (s *Set) follow(id string) (fetched uint64, _ error) {
+	s.mu.Lock()
+	if c := s.copies[id]; s.here[id] || c != nil && time.Since(c.held) < claimHold {
+		s.mu.Unlock()
 		return 0, nil
 	}
-	if h.warm[id] == nil {
-		h.warmCopyOfLocked(id).claim.Reserve(capacity.Idle, 0)
+	if s.copies[id] == nil {
+		s.copyOfLocked(id).claim.Reserve(capacity.Idle, 0)
 	}
-	w := h.warmCopyOfLocked(id)
-	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(w.ctx, keptWidth)))
+	c := s.copyOfLocked(id)
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(c.ctx, keptWidth)))
 	defer cancel()
-	w.stopKeeping = cancel
-	h.mu.Unlock()
+	c.stopKeeping = cancel
+	s.mu.Unlock()
 
-	w.stocking.Lock()
+	c.stocking.Lock()
 	var busy bool
-	size, fetched, err := w.cache.Follow(ctx, func(recent uint64) uint64 {
-		busy = recent > busyStored || w.cache.Receiving()
-		return uint64(w.claim.Room(followedKind(busy)))
+	size, fetched, err := c.cache.Follow(ctx, func(recent uint64) uint64 {
+		busy = recent > busyStored || c.cache.Receiving()
+		return uint64(c.claim.Room(followedKind(busy)))
 	})
-	w.stocking.Unlock()
+	c.stocking.Unlock()
 	if size > 0 {
-		h.mu.Lock()
-		w.followed, w.busy, w.kept = size, busy, false
-		w.claim.Reserve(followedKind(busy), int64(size))
-		h.mu.Unlock()
+		s.mu.Lock()
+		c.followLocked(busy, size)
+		s.mu.Unlock()
 	}
-	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !w.cache.Receiving() {
-		if h.drop(w); busy {
+	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !c.cache.Receiving() {
+		s.Drop(c)
+		if busy {
 			slog.Info("no room to follow a busy actor", "id", id, "reason", err)
 		}
 	}
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
 	}
-	if w.cache.Receiving() {
+	if c.cache.Receiving() {
 		fetched = math.MaxInt32
 	}
-	if w.cache.Provisional().Generation == 0 {
-		h.noteFetched(w, fetched)
+	if c.cache.Provisional().Generation == 0 {
+		s.noteFetched(c, fetched)
 	}
 	return fetched, err
+}
+
+// followLocked makes the copy that of a followed actor, of that size. Precondition: Set.mu is held.
+func (c *Copy) followLocked(busy bool, size uint64) {
+	c.purpose, c.followed = followedIdle, size
+	if busy {
+		c.purpose = followedBusy
+	}
+	c.claim.Reserve(followedKind(busy), int64(size))
 }
 
 func followedKind(busy bool) capacity.Kind {

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+// This file is the follower's side of provisional cuts. It keeps them in the actor's copy.
+
+// For cutHold after a takeover has asked for a provisional cut, no other replaces it. A rebuild has begun by then.
+// For claimHold it is not compared with the head, which that takeover may have claimed.
+const cutHold, claimHold = time.Second, time.Minute
+
+var (
+	errTakingOver = errors.New("it is preparing to take the actor over")
+	errNoRoom     = errors.New("its disk is nearly full")
+)
+
+// openCopy returns an actor's copy, unless a takeover relies on that as it is.
+func (s *Set) openCopy(id string) (*Copy, error) {
+	if !s.Ledger.TakesCuts() {
+		return nil, errNoRoom
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.copies[id]
+	if s.here[id] || c != nil && time.Since(c.held) < cutHold {
+		return nil, errTakingOver
+	}
+	if c == nil {
+		c = s.copyOfLocked(id)
+	}
+	c.used = time.Now()
+	c.followLocked(true, max(c.followed, 1))
+	return c, nil
+}
+
+// TakePack keeps a pack that the owner of a followed actor has sent.
+func (s *Set) TakePack(id, key string, pack []byte) error {
+	c, err := s.openCopy(id)
+	if err != nil {
+		return err
+	}
+	return c.cache.Add(key, pack)
+}
+
+// TakeHostFile keeps a host file that the owner of a followed actor has sent.
+func (s *Set) TakeHostFile(hash string, content io.Reader, size int64) error {
+	return s.HostFiles.Take(fileref.HostFile{Hash: hash, Size: size}, content)
+}
+
+// renewHostFiles keeps those of provisional cuts for as long as the cuts, whose owners may be dead. It returns when the set's context ends.
+func (s *Set) renewHostFiles() {
+	for timers.Sleep(s.ctx, time.Minute) == nil {
+		s.mu.Lock()
+		copies := slices.Collect(maps.Values(s.copies))
+		s.mu.Unlock()
+		for _, c := range copies {
+			for hash := range c.cache.HostFiles(heads.Provisional{}) {
+				s.HostFiles.Renew(hash)
+			}
+		}
+	}
+}
+
+// TakeOffer is [snapshot.Cache.Take] for a followed actor. While it lacks host files of the cut, it returns their hashes instead.
+func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error) {
+	c, err := s.openCopy(id)
+	if err != nil {
+		return nil, err
+	}
+	for hash := range o.HostFiles {
+		if !s.HostFiles.Renew(hash) {
+			missing = append(missing, hash)
+		}
+	}
+	if len(missing) > 0 {
+		return missing, nil
+	}
+	if missing, err = c.cache.Take(o); err == nil && len(missing) == 0 {
+		s.noteFetched(c, mirrorLag)
+	}
+	return missing, err
+}
+
+// Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.
+func (s *Set) Provisional(head heads.Head) heads.Provisional {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[head.ID]; c != nil {
+		if cut := c.cache.After(head); cut.Generation > 0 {
+			c.held = time.Now()
+			c.claim.Pin(claimHold)
+			c.stopKeeping()
+			return cut
+		}
+	}
+	return heads.Provisional{}
+}
+
+// UploadProvisional stores a cut, or else its [snapshot.Cache.Fallback], and returns which.
+// The fallback goes first, so that no host file takes its time or its room.
+func (s *Set) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) (heads.Provisional, error) {
+	defer s.Scheduler.Restoring()()
+	c := s.copyOf(id)
+	fallback := c.cache.Fallback(cut)
+	secured := fallback.Generation > 0 && s.uploadCut(ctx, id, fallback) == nil
+	err := s.uploadCut(ctx, id, cut)
+	if err == nil || secured {
+		c.claim.Pin(0)
+	}
+	if err != nil && secured {
+		slog.Warn("an actor goes on from an earlier cut of its follower's", "id", id, "reason", err)
+		return fallback, nil
+	}
+	return cut, err
+}
+
+// uploadCut is [snapshot.Cache.Upload], and also stores the cut's host files.
+func (s *Set) uploadCut(ctx context.Context, id string, cut heads.Provisional) error {
+	began, cache := time.Now(), s.copyOf(id).cache
+	hostFiles := cache.HostFiles(cut) // If that cut is gone, its upload fails.
+	group, ctx := errgroup.WithContext(ctx)
+	var stored uint64
+	group.Go(func() (err error) {
+		stored, err = cache.Upload(ctx, cut)
+		return err
+	})
+	group.Go(func() error { return s.StoreHostFiles(ctx, hostFiles) })
+	err := group.Wait()
+	if err == nil {
+		slog.Info("uploaded a provisional cut", "id", id, "generation", cut.Generation, "bytes", stored, "took", time.Since(began).Round(100*time.Microsecond))
+	}
+	return err
+}

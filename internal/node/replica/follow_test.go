@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/node/capacity"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func TestAFollowerThatWasShortOfRoomTakesNoPacks(t *testing.T) {
+	s := &Set{Config: Config{Ledger: capacity.New("/proc", nil)}}
+	s.Ledger.Look()
+	if err := s.TakePack("a", "key", nil); !errors.Is(err, errNoRoom) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestALargeCopyWithoutAMirrorAsksAgainAtEachUpdate(t *testing.T) {
+	s, c := &Set{}, &Copy{purpose: followedBusy, followed: 4 << 30}
+	c.mirror.stale, c.mirror.size = make(chan struct{}, 1), 5<<30
+	if s.noteFetched(c, followLag); len(c.mirror.stale) > 0 {
+		t.Fatal("a mirror is updated for a few bytes")
+	}
+	c.mirror.size = 0
+	if s.noteFetched(c, followLag); len(c.mirror.stale) == 0 {
+		t.Error("a first mirror waits for more bytes")
+	}
+}
+
+func TestARemovedActorsCopyGivesItsRoomBack(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := New(t.Context(), Config{Dir: dir, Repo: snapshot.NewRepo(blobtest.NewMemory()), Ledger: capacity.New(dir, nil)})
+		s.Ledger.Look()
+		s.Follow([]string{"removed"})
+		c := s.copyOf("removed")
+		c.claim.Reserve(capacity.Busy, 1<<60)
+		s.Follow([]string{"new"})
+		if time.Sleep(followAfter); s.copyOf("new").claim.Room(capacity.Busy) == 0 {
+			t.Error("it still has the room when the next actor is due")
+		}
+	})
+}
