@@ -56,7 +56,7 @@ func FindFlagPointers(ctx context.Context, file io.ReaderAt) ([]FlagPointer, err
 			before := min(at, probeSpan)
 			start := int64(p.Off + at - before)
 			n, err := file.ReadAt(buffer[:min(before+scanChunk+storeSpan, before+min(p.Filesz-at, mostScanned))], start)
-			if err != nil && err != io.EOF { //nolint:errorlint // ReadAt does not wrap it.
+			if err != nil && err != io.EOF {
 				return nil, err
 			}
 			chunk := buffer[:n]
