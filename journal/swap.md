@@ -36,4 +36,4 @@ The price of the choice: a host's shortage does not push actors' pages to swap i
 
 ## Tests
 
-`host/cgroup/swap_test.go`. Three of its five tests need swap, and are skipped without. All passed under QEMU with swap, on Debian's 6.12 with version 2 and 6.1 with version 1. Debian 13's cloud kernels lack version 1's memory controller.
+`TestACutOfPagesInSwapKillsNoActor` cuts and moves a real process, and passed on 6.12. The rest are in `host/cgroup/swap_test.go`. Three of its five tests need swap, and are skipped without. All passed under QEMU with swap, on Debian's 6.12 with version 2 and 6.1 with version 1. Debian 13's cloud kernels lack version 1's memory controller.
