@@ -9,14 +9,12 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 )
 
@@ -42,19 +40,8 @@ func init() {
 // A process that leaves the cgroup stands for one that has got the id of a killed thread.
 func TestAThawStopsNoThreadOutsideTheActor(t *testing.T) {
 	r := newRig(t)
-	group, err := os.Open(r.cgroup)
-	must(t, err)
-	defer group.Close()
-	actor := reexec.Command("leaver")
-	actor.Stderr, actor.SysProcAttr = os.Stderr, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(group.Fd())}
-	input, errIn := actor.StdinPipe()
-	output, errOut := actor.StdoutPipe()
-	must(t, errors.Join(errIn, errOut, actor.Start()))
-	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
-	var tid pidns.HostPID
-	_, err = fmt.Fscanln(output, &tid)
-	must(t, err)
-	_, err = output.Read([]byte{0})
+	actor, input, output, tid := r.start("leaver")
+	_, err := output.Read([]byte{0})
 	must(t, err)
 
 	e, frozen := r.ownActor(0), mendings{}

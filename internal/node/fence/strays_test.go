@@ -5,31 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/moby/sys/reexec"
-
-	"github.com/stet-run/stet/internal/base/pidns"
 )
 
 // The test's write stands for the late one of a watchdog that has been replaced.
 func TestAStrayFreezeIsEndedAndFailsNoWait(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	group, err := os.Open(r.cgroup)
-	must(t, err)
-	defer group.Close()
-	actor := reexec.Command("waiter")
-	actor.Stderr, actor.SysProcAttr = os.Stderr, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(group.Fd())}
-	input, errIn := actor.StdinPipe()
-	output, errOut := actor.StdoutPipe()
-	must(t, errors.Join(errIn, errOut, actor.Start()))
-	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
-	var tid pidns.HostPID
-	_, err = fmt.Fscan(output, &tid)
-	must(t, err)
+	actor, input, _, tid := r.start("waiter")
 	eventually(t, "the actor waits", func() bool {
 		where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", tid))
 		return string(where) == "ep_poll" || string(where) == "do_epoll_wait"

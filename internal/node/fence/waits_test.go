@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -49,20 +50,25 @@ func init() {
 	})
 }
 
-func TestAFenceFailsNoWaitWithoutATimeout(t *testing.T) {
-	r := newRig(t)
+// start runs one of those programs in the rig's cgroup, and reads the id of the thread that it names.
+func (r *rig) start(program string) (actor *exec.Cmd, input io.Closer, output io.Reader, tid pidns.HostPID) {
 	group, err := os.Open(r.cgroup)
-	must(t, err)
+	must(r.t, err)
 	defer group.Close()
-	actor := reexec.Command("waiter")
+	actor = reexec.Command(program)
 	actor.Stderr, actor.SysProcAttr = os.Stderr, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(group.Fd())}
 	input, errIn := actor.StdinPipe()
 	output, errOut := actor.StdoutPipe()
-	must(t, errors.Join(errIn, errOut, actor.Start()))
-	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) }()
-	var tid pidns.HostPID
-	_, err = fmt.Fscan(output, &tid)
-	must(t, err)
+	must(r.t, errors.Join(errIn, errOut, actor.Start()))
+	r.t.Cleanup(func() { _ = errors.Join(actor.Process.Kill(), actor.Wait()) })
+	_, err = fmt.Fscanln(output, &tid)
+	must(r.t, err)
+	return actor, input, output, tid
+}
+
+func TestAFenceFailsNoWaitWithoutATimeout(t *testing.T) {
+	r := newRig(t)
+	actor, input, _, tid := r.start("waiter")
 	for i := range 2 {
 		eventually(t, "the actor waits", func() bool {
 			where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", tid))
