@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long test-known lint setup
+.PHONY: build install dist demo test test-long test-race test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -37,6 +37,11 @@ test: setup build
 
 test-long: setup build
 	$(TEST) $(LONG) -skip $(MAIN_JOB)
+
+# The race detector needs cgo. These packages are too slow under it, or their tests time the kernel.
+NO_RACE := '/internal/(snapshot|store|store/(groups|roster)|control/lease|node/(sched|fence))$$'
+test-race: setup build
+	CGO_ENABLED=1 $(TEST) -race $$(go list ./client/... $(addprefix ./internal/,$(addsuffix /...,base snapshot store control node)) | grep -vE $(NO_RACE))
 
 # Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build

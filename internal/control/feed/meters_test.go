@@ -37,12 +37,11 @@ func TestAnIdleActorsTimeIsBilledAfterItsHostsDeath(t *testing.T) {
 func billThroughADeath(t *testing.T, back bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const ran = 29 * time.Minute
-		store, serial := blobtest.NewMemory(), 0
+		store, serial := blobtest.NewMemory(), new(atomic.Int64)
 		source := idleActor{&leader{index: new([]*Note)}, time.Now(), time.Now().Add(ran)}
 		k := NewKeeper(t.Context(), store, source)
 		note := func(kind Kind, epoch uint64) {
-			serial++
-			n := noteOf(serial, "a", kind)
+			n := noteOf(int(serial.Add(1)), "a", kind)
 			n.Epoch, n.Node = epoch, fmt.Sprint("w", epoch)
 			k.Add(*n)
 		}

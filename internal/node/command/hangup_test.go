@@ -87,8 +87,8 @@ func TestOnlyAnAbandonedEphemeralCommandIsHungUp(t *testing.T) {
 
 func TestATimeoutGoesOnByTheActorsClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		dir, zero := t.TempDir(), time.Now()
-		clock := func() time.Duration { return time.Since(zero) }
+		dir, zero, slept := t.TempDir(), time.Now(), new(atomic.Int64)
+		clock := func() time.Duration { return time.Since(zero) - time.Duration(slept.Load()) }
 		ctx, end := context.WithCancel(t.Context())
 		first, next, p := sleepers(ctx, t, dir), sleepers(t.Context(), t, dir), &sleeper{id: "job"}
 		first.config.Clock, next.config.Clock = clock, clock
@@ -98,7 +98,7 @@ func TestATimeoutGoesOnByTheActorsClock(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		end()
 		time.Sleep(time.Hour)
-		zero = zero.Add(time.Hour) // It was suspended.
+		slept.Store(int64(time.Hour)) // It was suspended.
 		if err := errors.Join(next.Recover(), next.Adopt([]Process{p})); err != nil {
 			t.Fatal(err)
 		}

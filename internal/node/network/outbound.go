@@ -130,7 +130,7 @@ func (n *Node) install(slot int, r restriction) error {
 	}
 	if len(r.named) > 0 {
 		set := namedSet(slot)
-		if err := errors.Join(conn.AddSet(set, nil), addAddresses(conn, set, r.named)); err != nil {
+		if err := errors.Join(addSet(conn, set), addAddresses(conn, set, r.named)); err != nil {
 			return err
 		}
 		rule(outbound, matchProto(unix.IPPROTO_TCP), matchTransport(2, 0, 53), checked, rejectTCP)

@@ -80,7 +80,7 @@ func (n *Node) installRules(old *nftables.Table) error {
 	rule(toActor, ipv4, address, setAddr(Destination))
 
 	flows := &nftables.Set{Table: t, Name: "flows", KeyType: nftables.TypeIPAddr, Dynamic: true, Size: 1 << 16}
-	if err := conn.AddSet(flows, nil); err != nil {
+	if err := addSet(conn, flows); err != nil {
 		return err
 	}
 	crowded := slices.Concat(fromActor, ipv4, matchState(expr.CtStateBitNEW), exprs{
@@ -106,7 +106,7 @@ func (n *Node) installRules(old *nftables.Table) error {
 	rule(fromActor, refuse)
 
 	policy, nodes := chain("reach", "", nil, 0), nodeSet()
-	if err := errors.Join(conn.AddSet(nodes, nil), addAddresses(conn, nodes, *n.nodes.Load())); err != nil {
+	if err := errors.Join(addSet(conn, nodes), addAddresses(conn, nodes, *n.nodes.Load())); err != nil {
 		return err
 	}
 	policy(ipv4, matchDestinations(nodes), refuse)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -26,7 +27,7 @@ func connForRanges(n int) (*nftables.Conn, error) {
 // addRanges adds a set of IPv4 ranges, which may overlap. It returns what matches the packets for them.
 func addRanges(conn *nftables.Conn, t *nftables.Table, name string, ranges []netip.Prefix) (exprs, error) {
 	set := rangeSet(t, name)
-	err := errors.Join(conn.AddSet(set, nil), addElements(conn, set, rangeElements(ranges)))
+	err := errors.Join(addSet(conn, set), addElements(conn, set, rangeElements(ranges)))
 	return matchDestinations(set), err
 }
 
@@ -97,4 +98,13 @@ func matchDestinations(set *nftables.Set) exprs {
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Destination, Len: 4},
 		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
 	}
+}
+
+// lastSetID numbers the sets of all batches. The library's own counter is not safe for concurrent use.
+var lastSetID atomic.Uint32
+
+// addSet queues the creation of an empty set.
+func addSet(conn *nftables.Conn, set *nftables.Set) error {
+	set.ID = lastSetID.Add(1)
+	return conn.AddSet(set, nil)
 }

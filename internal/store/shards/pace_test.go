@@ -38,7 +38,9 @@ func TestABusyNodeHandsBackADeadNodesShardButNotItsOwn(t *testing.T) {
 		if err := node.take(t.Context(), safeMargin, orphaned); !errors.Is(err, catalog.ErrBusy) {
 			t.Fatalf("a dead node's shard: %v", err)
 		}
-		if err := node.take(t.Context(), safeMargin, missed); err != nil || node.running != missed.turns {
+		err := node.take(t.Context(), safeMargin, missed)
+		synctest.Wait()
+		if err != nil || node.running != missed.turns {
 			t.Errorf("its own: %v, with %d turns taken", err, node.running)
 		}
 	})
