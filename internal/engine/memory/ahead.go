@@ -29,7 +29,7 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 	t.reclaim()
 	pace := pacer{last: t.stalledAt}
 	if last && t.Method == Auto {
-		pace.level, pace.highest = t.Level(), Crawling
+		pace.level, pace.highest, pace.refuted = t.Level(), Crawling, t.givenUp > 0
 	}
 	for t.stalledAt = 0; ; {
 		if now, err := t.cgroup.Resident(); err == nil {

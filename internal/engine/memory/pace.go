@@ -59,6 +59,8 @@ type pacer struct {
 	level, highest Level
 	last           uint64 // what the last round began with
 	excused        bool
+	// refuted says that a pause has been given up for a backlog that no round has staged since, whatever that seems to weigh.
+	refuted bool
 }
 
 func (p *pacer) stalled(b backlog) bool { return p.last > 0 && b.bytes > p.last-p.last/4 }
@@ -66,7 +68,7 @@ func (p *pacer) stalled(b backlog) bool { return p.last > 0 && b.bytes > p.last-
 // next reports whether there should be another round.
 func (p *pacer) next(b backlog) bool {
 	stalled := p.stalled(b)
-	p.last = b.bytes
+	p.last, b.long, p.refuted = b.bytes, b.long || p.refuted, false
 	switch {
 	case b.slight, !b.long && (stalled || p.level > Free):
 		return false

@@ -41,6 +41,14 @@ func TestRoundsConverge(t *testing.T) {
 	})
 }
 
+// Less memory may be ready for a pause than a backlog was weighed with. Without a round, each later pause would be given up too.
+func TestAPauseThatWasGivenUpIsFollowedByARound(t *testing.T) {
+	pace, left := pacer{level: Slowed, highest: Crawling, refuted: true}, backlog{bytes: 56 << 20}
+	if first, second := pace.next(left), pace.next(left); !first || second {
+		t.Errorf("a first round: %v; a second: %v", first, second)
+	}
+}
+
 func TestOnlyACutThatInsistsPausesForLong(t *testing.T) {
 	work := copyTime(256<<20, 0)
 	if err := (&Tracker{attempts: attempts{givenUp: 1000}}).checkPause(work); !errors.Is(err, obstacle.LongPause) || errors.Is(err, obstacle.GrowingPause) {
