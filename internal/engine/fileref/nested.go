@@ -106,8 +106,24 @@ func (o *Opener) PrepareChroot(t *tracee.Thread, id ID) (change func() error, _ 
 	if f := o.File(id); f.Dead { // Chromium's is.
 		return func() error { return enterDead(t, f, true) }, nil
 	}
-	root, err := o.Open(t.Table(), id, unix.O_PATH)
+	root, err := o.openToEnter(t.Table(), id)
 	return func() error { return o.enter(t, id, inject.NewCall(unix.SYS_CHROOT, SelfLink(root)), root) }, err
+}
+
+// openToEnter gives p an O_PATH descriptor for a directory. One on a sandbox's mount needs no call of init's, for which all others would wait.
+func (o *Opener) openToEnter(p *tracee.Process, id ID) (int, error) {
+	handle, err := o.mountedHandle(id)
+	if err != nil {
+		return -1, err
+	} else if handle < 0 {
+		return o.Open(p, id, unix.O_PATH)
+	}
+	defer unix.Close(handle)
+	given, err := p.GiveFDs([]int{handle})
+	if err != nil {
+		return -1, err
+	}
+	return given[0], nil
 }
 
 // enter has t make a call that needs the right to search a directory, and close its descriptor for that.

@@ -176,7 +176,7 @@ func (o *Opener) Chdir(t *tracee.Thread, id ID) error {
 	} else if f.Dead {
 		return o.withStandIn(f, func(dir, entry string) error { return t.Run(inject.NewCall(unix.SYS_CHDIR, dir+entry)) })
 	}
-	fd, err := o.Open(t.Table(), id, unix.O_PATH)
+	fd, err := o.openToEnter(t.Table(), id)
 	if err != nil {
 		return err
 	}

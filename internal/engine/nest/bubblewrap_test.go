@@ -180,7 +180,8 @@ func BenchmarkPause(b *testing.B) {
 	files := func(n int) []string { return inBubblewrap(fmt.Sprintf("seq %d | split -l 1 -a 4; %s", n, rest)) }
 	for name, command := range map[string][]string{
 		"denied": {"sh", "-c", rest}, "none": {"sh", "-c", rest}, "bubblewrap": inBubblewrap(rest),
-		"headers": inBubblewrap("cp -r /usr/include .; " + rest), "1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
+		"1200 processes": inBubblewrap("for i in $(seq 1200); do sleep 1000 & done; " + rest),
+		"headers":        inBubblewrap("cp -r /usr/include .; " + rest), "1000 files": files(1000), "8000 files": files(8000), "256 MiB": inBubblewrap("head -c 256m /dev/urandom >large; " + rest),
 	} {
 		b.Run(name, func(b *testing.B) {
 			a := withRealTmpfs(b)

@@ -85,9 +85,8 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
-	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
-		return errors.Join(tree.logIn(saved, p), tree.settle(saved, p), tree.restrictScoped(saved))
-	}); err != nil {
+	restrict := func(saved *Process, _ *tracee.Process) error { return tree.restrictScoped(saved) }
+	if err := script.Steps(func() error { return tree.eachLive(tree.logIn) }, tree.settleAll, func() error { return tree.eachLive(restrict) }); err != nil {
 		return nil, err
 	}
 	zombies := map[pidns.ActorPID]bool{}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -140,33 +141,87 @@ func (tree *Tree) forkInto(forker *tracee.Thread, flags uint64, pid, group pidns
 
 // follow has a thread make moves. It keeps the actor's root until [Tree.EnterRoots].
 func (tree *Tree) follow(t *tracee.Thread, moves []move) (err error) {
-	namespaces := tree.state.namespaces
-	for _, m := range moves {
+	for len(moves) > 0 && err == nil {
+		n := slices.IndexFunc(moves, func(m move) bool { return m.unshare != 0 })
 		switch {
-		case m.become != nil:
-			var s script.Script
-			m.become.setIDs(&s, namespaces.Users(m.from.In[nest.User]), m.from.ids)
-			err = run(&s, t)
-		case m.unshare != 0:
-			err = unsharePids(t, namespaces.Get(m.unshare).Ended)
-		case namespaces.Get(m.join).Kind == nest.Mount:
-			err = keepingRoot(t, func() error { return namespaces.Join(t, m.join) })
+		case n == 0:
+			n, err = 1, unsharePids(t, tree.state.namespaces.Get(moves[0].unshare).Ended)
+		case n < 0:
+			n = len(moves)
+			fallthrough
 		default:
-			err = namespaces.Join(t, m.join)
+			err = tree.followAtOnce(t, moves[:n])
 		}
-		if err != nil {
-			return fmt.Errorf("namespaces of pid %d: %w", t.NSTid, err)
-		}
+		moves = moves[n:]
+	}
+	if err != nil {
+		return fmt.Errorf("namespaces of pid %d: %w", t.NSTid, err)
 	}
 	return nil
+}
+
+// followAtOnce makes joins and changes of ids in one batch, as each stop of each process adds to the restore of a crowd.
+func (tree *Tree) followAtOnce(t *tracee.Thread, moves []move) (err error) {
+	namespaces := tree.state.namespaces
+	var files []int
+	for _, m := range moves {
+		if m.join != 0 {
+			files = append(files, namespaces.File(m.join))
+		}
+	}
+	if len(files) > 0 {
+		if files, err = t.Process.GiveFDs(files); err != nil {
+			return err
+		}
+	}
+	var s script.Script
+	for _, m := range moves {
+		if m.become != nil {
+			m.become.setIDs(&s, namespaces.Users(m.from.In[nest.User]), m.from.ids)
+		} else if m.join != 0 {
+			kind := namespaces.Get(m.join).Kind
+			t.Process.Confined = t.Process.Confined || kind == nest.User
+			addJoin(&s, files[0], kind)
+			files = files[1:]
+		}
+	}
+	return run(&s, t)
+}
+
+// addJoin adds the calls by which a thread enters the namespace behind its descriptor, closes that, and keeps its root.
+func addJoin(s *script.Script, namespace int, kind nest.Kind) {
+	if kind == nest.Mount {
+		root := s.Add("hold the root", unix.SYS_OPEN, "/", unix.O_PATH)
+		s.Add("enter a mount namespace", unix.SYS_SETNS, namespace, 0)
+		s.Add("keep the root", unix.SYS_FCHDIR, root)
+		s.Add("keep the root", unix.SYS_CHROOT, ".")
+		s.Add("close", unix.SYS_CLOSE, root)
+	} else {
+		s.Add("enter a namespace", unix.SYS_SETNS, namespace, 0)
+	}
+	s.Add("close", unix.SYS_CLOSE, namespace)
+}
+
+// settleAll has every live process make its last moves, several at a time. A move that may fork is made alone.
+func (tree *Tree) settleAll() error {
+	if tree.routes == nil {
+		return nil
+	}
+	var forking sync.RWMutex
+	return tree.allLive(func(saved *Process, p *tracee.Process) error {
+		to, lock := tree.routes[saved.Pid], forking.RLocker()
+		if to.apart != nil || slices.ContainsFunc(to.late, func(m move) bool { return m.unshare != 0 }) {
+			lock = &forking
+		}
+		lock.Lock()
+		defer lock.Unlock()
+		return tree.settle(saved, p)
+	})
 }
 
 // settle has a process and its threads make their last moves. It keeps a flaw in a route from giving
 // one its capabilities in a wider namespace than its own.
 func (tree *Tree) settle(saved *Process, p *tracee.Process) error {
-	if tree.routes == nil {
-		return nil
-	}
 	to := tree.routes[saved.Pid]
 	if err := tree.follow(p.Threads[0], to.late); err != nil {
 		return err

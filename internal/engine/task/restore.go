@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -69,7 +70,8 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 // its saved path in them afterwards.
 func (tree *Tree) EnterRoots(files *fileref.Opener) error {
 	var changes []func() error // None may be made while another thread has yet to find its own.
-	err := tree.eachLive(func(saved *Process, _ *tracee.Process) error {
+	var mu sync.Mutex
+	err := tree.allLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil || t.Directories.Root == 0 {
 				continue
@@ -78,7 +80,9 @@ func (tree *Tree) EnterRoots(files *fileref.Opener) error {
 			if err != nil {
 				return fmt.Errorf("root directory of pid %d: %w", t.Tid, err)
 			}
+			mu.Lock()
 			changes = append(changes, change)
+			mu.Unlock()
 		}
 		return nil
 	})
