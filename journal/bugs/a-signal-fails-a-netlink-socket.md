@@ -87,3 +87,15 @@ So it would nearly pass the known test, and does nothing for an ordinary program
 That one's `sendmsg` with an address made the change. So this would open all of netlink to every tenant.
 
 Neither was adopted. The rebuild at the first sandbox has still not been built.
+
+## Once more
+
+A fifth model looked for a fix that needs no setting, and found none. Only the first row was run.
+
+| Way | Why not |
+|---|---|
+| A newer flag of `seccomp` that restarts a call before it is taken, or allows a second listener | Linux 7.3 knows no flag beyond `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` |
+| A second filter that answers `ERESTART_RESTARTBLOCK`, so that a sandbox's call comes back as one which the first filter can tell apart | The kernel looks at that error only while a signal is pending. Otherwise the program gets it |
+| Patch the C library's `socket` at each program's `arch_prctl`, when it has no handler yet | Every exec would wait for the worker, also through its restart, and static programs would be missed |
+| Have the new network belong to a user namespace whose owner no program can be | To enter that takes being its owner |
+| Sandboxes as a setting of the actor | They must stay allowed by default, so an ordinary actor would gain nothing |
