@@ -87,7 +87,7 @@ func isUnseenClone(tid pidns.HostPID, parent kernel.Struct, debugger *Thread) bo
 // hasLasted reports whether the thread has not run since a call of this for it, lastingHold ago or more.
 func (r *Roster) hasLasted(tid pidns.HostPID) bool {
 	seen := r.threads[tid]
-	if seen == nil || !seen.pulse.lasts(tid) {
+	if seen == nil || !seen.lasts(tid) {
 		return false
 	}
 	if seen.heldSince.IsZero() {
