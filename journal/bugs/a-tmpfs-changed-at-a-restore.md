@@ -8,4 +8,4 @@
 
 **Tests.** `TestFilesInATmpfsKeepTheirNumbersAndTimes` and `TestACutHoldsNoNameInATmpfs` fail without it. `TestMounts` and `TestFiles` run with both kinds.
 
-**Left.** A tmpfs with a size is still a real one, with all three faults. The two known tests now give one.
+**Left.** A tmpfs with a size is still a real one, with all three faults. The known test of change times now gives one. That of the device number is unchanged, and still fails: a fork beside its parent gets another number for the whole volume.
