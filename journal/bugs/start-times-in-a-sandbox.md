@@ -25,6 +25,8 @@ The broker opens the target of each such unmount. Once in `TestMounts/covered` t
 | Lay each cover on a mount namespace's file, which no copy of a namespace takes along | Only reasoned about: it needs a spare namespace for each |
 | Cover the boot id only from the first restore on | Two sandboxes of one actor would then differ, and each would see its host's |
 
+**Cost.** For 400 processes in bubblewrap, all covers took 76 ms of a restore of 4.8 s, in one run on busy cores. The best pause of 7 was 42 ms before that restore and 36 ms after it.
+
 **Left.** A proc that is mounted after a restore, for a pid namespace from before, shows the new start times until the next restore. An actor that the release before started has no filter for unmounts until its next restore, so a proc that it mounts meanwhile needs a lazy or recursive one. An unmount that fails for another reason has still taken the covers off. If the worker is killed during a mount with a bare proc, that stays until the sandbox ends.
 
 **Tests.** `TestProcs` and `TestStartTimesInASandboxOutlastARestartOfTheWorker` in `engine/nest`.
