@@ -32,8 +32,11 @@ The price of the choice: a host's shortage does not push actors' pages to swap i
 
 - With the two limits of version 1 equal, a charge fails at the sum first, so `memory.failcnt` no longer counts it. A restarted worker reads that count to tell the actor's own kill from the host's, and now adds `memory.memsw.failcnt`.
 - Version 1 meets a lower limit on memory by swapping, and then refuses the lower sum. The first must be put back.
+- A first version also closed the swap of a local cluster's own groups, which bind the actors below them. They have a limit only to enable the controller.
 - `memory.reclaim` answers `EAGAIN`, after which Go's `os.File` waits for ever.
 
 ## Tests
 
-`TestACutOfPagesInSwapKillsNoActor` cuts and moves a real process, and passed on 6.12. The rest are in `host/cgroup/swap_test.go`. Three of its five tests need swap, and are skipped without. All passed under QEMU with swap, on Debian's 6.12 with version 2 and 6.1 with version 1. Debian 13's cloud kernels lack version 1's memory controller.
+`TestACutOfPagesInSwapKillsNoActor` cuts and moves a real process, and passed on 6.12. The rest are in `host/cgroup/swap_test.go`. Three of its six tests need swap, and are skipped without. All passed under QEMU with swap, on Debian's 6.12 with version 2 and 6.1 with version 1. Debian 13's cloud kernels lack version 1's memory controller.
+
+On a local cluster in that 6.12, an actor that wanted 600 MiB under 128 was killed at its limit. One of 100 MiB had 97 paged out, was saved and moved, and found its memory right. Paged out again, it grew by 80 MiB, and was killed as for its own limit.

@@ -29,7 +29,7 @@ const (
 )
 
 // unbounded never binds, but makes the controllers available to actors further down.
-var unbounded = cgroup.Limits{Memory: 1 << 60, Pids: 1 << 22}
+var unbounded = cgroup.Limits{Memory: cgroup.Unbounded, Pids: 1 << 22}
 
 // A group is the cgroup of the cluster, the hub or a node.
 type group struct{ cgroup.Paths }

@@ -23,6 +23,9 @@ import (
 // removeTimeout bounds the wait for killed processes to end.
 const removeTimeout = 30 * time.Second
 
+// Unbounded is a limit on memory that only enables the controller, for a group that will hold others.
+const Unbounded = 1 << 60
+
 // Limits bound a group. Zero is no limit.
 type Limits struct {
 	Memory int64 // bytes, page cache and swap included

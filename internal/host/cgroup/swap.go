@@ -47,7 +47,8 @@ func (p Paths) setLegacyLimits(bytes int64) error {
 
 // limitSwap is for version 2. It takes no page back from swap.
 func (g *Group) limitSwap(bytes int64) error {
-	if g.paths.Memory != g.paths.Unified || g.Limits().Memory == 0 {
+	memory := g.Limits().Memory
+	if g.paths.Memory != g.paths.Unified || memory == 0 || memory == Unbounded {
 		return nil
 	}
 	err := write(g.paths.Memory, "memory.swap.max", strconv.FormatInt(bytes, 10))

@@ -134,6 +134,13 @@ func TestTheLimitOnSwapFollowsThatOnMemory(t *testing.T) {
 	}
 }
 
+// Its limit would bind the groups below it.
+func TestAnUnboundedGroupKeepsItsSwapOpen(t *testing.T) {
+	if newHolder(t, Unbounded).setting(legacySumLimit, "memory.swap.max") == "0" {
+		t.Error("its swap is closed")
+	}
+}
+
 // A worker that has restarted must not take the kill for the host's.
 func TestOutgrowingTheLimitIsAKillOfItsOwnWithOrWithoutSwap(t *testing.T) {
 	h := newHolder(t, 64*mib)
