@@ -299,7 +299,7 @@ func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, l
 
 // hungUp reports whether a session's error says that the peer's host has closed or reset its transport.
 func hungUp(err error) bool {
-	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 }
 
 // run has one session, until that fails or the peer calls anew.
