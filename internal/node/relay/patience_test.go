@@ -58,8 +58,8 @@ func TestADurableConnectionWaitsForAGatewayThatMayOnlyBeCutOff(t *testing.T) {
 		"there is no leader":          {leader: os.ErrDeadlineExceeded, waits: true},
 		"it has been replaced":        {alive: []string{tunnel.NewGateway()}},
 		"it opens other streams":      {alive: []string{gateway}, opens: true},
-		"it has hung up":              {missing: true, last: io.EOF},
-		"it has hung up and lives":    {alive: []string{gateway}, last: io.EOF, waits: true},
+		"it has hung up":              {missing: true, last: io.ErrUnexpectedEOF},
+		"it has hung up and lives":    {alive: []string{gateway}, last: io.ErrUnexpectedEOF, waits: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			set, c := durableConn(t, Config{Gateways: func(context.Context) ([]string, bool, error) { return row.alive, row.missing, row.leader }},
