@@ -12,4 +12,18 @@ A closed socket that an actor has left behind can now time out while no worker r
 
 **Tests.** `TestAHolderThatHasDiedIsReplaced` and `TestAStoppedHolderAnswersTheNextWorker`. The long absence was checked only by the tester's script.
 
-**Left.** If both die within a second, or the holder dies while no worker runs, the sockets are gone: `TestKnownAHolderThatDiesWithItsWorkerTakesConnectionsAlong`. A failover would save a durable actor's, but the next worker cannot tell which instances had any. That was not built.
+## Both die together
+
+If both died within a second, or the holder while no worker ran, the sockets were gone, and nothing told of it. The next worker could not know which instances had any.
+
+**Fix.** The worker keeps an inventory beside the holder's socket: the instances that have connections, and the far ends of the outbound ones. A holder that ends in good order removes it. A worker that finds the file and no holder fails each durable actor over, whose anchors still wait, and marks the far ends of the others as unsent.
+
+| Option | Why not |
+|---|---|
+| A file for each connection | Two writes to the worker's disk in the path of every connection. The inventory changes only with the set of far ends, and is written in the background |
+| One mark for each instance that ever had a connection | Every actor that had once called out would be marked unsent |
+| Failing all actors over | That loses work, and connections that are not durable would be reset anyway |
+
+None was built. The chosen way errs to both sides: an open connection is marked although its program can read the error, and one that was made in the last 20 ms before both deaths is missed.
+
+**Tests.** `TestDurableConnectionsOutliveTheDeathOfTheirWorkerAndItsHolder` and `TestAnExitIsNoSuccessIfItsHolderHasDiedWithAClosedConnection`.

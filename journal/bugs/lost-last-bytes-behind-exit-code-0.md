@@ -30,3 +30,19 @@ It also killed the worker and the egress node together. I had excused a restored
 After 30 s without the store, durable bytes were sent only after the exit's commit, and a restart of the worker then reset them. The first flush now outlasts the outage. The second remains for an actor whose leftover processes cannot be saved.
 
 The row "the worker restarts after that" of `TestAReplyThatWasWrittenBeforeAnExitArrives` shows it.
+
+## A far end that stops reading
+
+A server that read nothing for 34 s after an actor's exit got 1.1 of 2.9 MB, with no fault and no mark. It was seen once, but it happens every time: the exit gives up after 30 s, and then counted only the connections whose forwarder was out of reach.
+"As on any host" above was wrong. Linux goes on probing a closed socket's full window for well over a minute.
+
+Whatever is still waiting when the exit gives up is now marked, direct or relayed. Waiting as long as Linux was rejected: a job that has abandoned a stalled upload would hold its exit, and a drain, for minutes.
+`TestAnExitIsNoSuccessIfItsFarEndStopsReading` failed before for both kinds.
+
+## Up to 128 bytes
+
+The allowance for a goodbye also hid a whole short message, as from `echo pay 5 | nc`. Only TLS and HTTP/2 say goodbye, and there the far end has always spoken first. So the allowance now needs a byte from the far end.
+Reading the bytes to tell an alert from data was rejected: under TLS 1.3 both are records of one type.
+A short last message that nobody answers, to a far end that has spoken before, still passes for a goodbye. The manual says so.
+
+`TestAShortLastMessageCountsUnlessItMayBeAGoodbye` shows it. Its first draft dropped packets at the far end, and the message was acknowledged all the same, probably by the local cluster's way out. A guess that Go's MPTCP listeners were the cause was wrong. The program now sends with a time to live of 1.

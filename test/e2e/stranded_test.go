@@ -141,3 +141,60 @@ func TestAnExitIsASuccessIfTheLastBytesHadLeftBeforeTheCut(t *testing.T) {
 	killHost(c)
 	expectUnsent(t, c, "a", false)
 }
+
+func TestAnExitIsNoSuccessIfItsFarEndStopsReading(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--direct", "--direct=false"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, "--workers=1", "--lease=5s", flag)
+			runCloser(t, c, 1)
+			expectUnsent(t, c, "a", true)
+		})
+	}
+}
+
+// The far end may greet the program. Then its path is cut, and the program sends a few bytes and closes.
+func TestAShortLastMessageCountsUnlessItMayBeAGoodbye(t *testing.T) {
+	t.Parallel()
+	const program = `
+import os, socket, sys, time
+def wait(name):
+    while not os.path.exists(name): time.sleep(0.05)
+c = socket.create_connection(("far.example", 8000))
+if sys.argv[1] == "true": c.recv(9)
+print("connected")
+wait("send")
+if sys.argv[2] == "true": c.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 1) # No packet then gets past the worker.
+c.send(b"pay 5")
+c.close()
+print("closed")
+wait("go")`
+	for _, direct := range []bool{true, false} {
+		for _, greets := range []bool{true, false} {
+			t.Run(fmt.Sprintf("direct %v, greets %v", direct, greets), func(t *testing.T) {
+				t.Parallel()
+				c := localtest.Start(t, "--workers=2", "--lease=5s", fmt.Sprint("--direct=", direct))
+				l := networktest.Listen(t, c.World.Outside, ":8000")
+				c.Run("run", "--name=a", "--", "python3", "-uc", program, fmt.Sprint(greets), fmt.Sprint(direct))
+				far := acceptAll(t, l, 1)[0]
+				if greets {
+					fmt.Fprint(far, "hello")
+				}
+				awaitOutput(c, "connected")
+				if !direct {
+					c.Run("fault", "pause", "egress-1")
+				}
+				c.Run("exec", "a", "--", "touch", "send")
+				awaitOutput(c, "closed")
+				if direct {
+					c.Checkpoint("a")
+					killHost(c)
+				} else {
+					c.Run("fault", "kill", "egress-1")
+				}
+				expectUnsent(t, c, "a", !greets)
+			})
+		}
+	}
+}

@@ -146,6 +146,7 @@ type inetEntry struct {
 	expires         time.Duration
 	mark            uint32
 	cookie          uint64
+	received        uint64 // 0 unless the request has asked for attrInfo
 }
 
 // foreign reports whether a socket that the actor does not hold is the worker's, or connected to it.
@@ -159,8 +160,11 @@ func inetRequest(family, protocol int) []byte {
 	return request
 }
 
+// The attributes of an inet_diag_msg.
+const attrInfo, attrShutdown, attrMark = 2, 8, 15
+
 func parseInet(b []byte) (inetEntry, error) {
-	const attrShutdown, attrMark = 8, 15
+	const bytesReceived = 128 // in struct tcp_info
 	addr := func(ip, port []byte) netip.AddrPort {
 		a := netip.AddrFrom16([16]byte(ip)).Unmap()
 		if b[0] == unix.AF_INET {
@@ -177,6 +181,8 @@ func parseInet(b []byte) (inetEntry, error) {
 	}
 	err := eachAttribute(b[72:], func(typ uint16, v []byte) {
 		switch typ {
+		case attrInfo:
+			e.received = native.Uint64(v[bytesReceived:])
 		case attrShutdown:
 			e.shutdown = v[0]
 		case attrMark:

@@ -36,7 +36,7 @@ type Stream struct {
 	Client        bool
 	// Durable says that the cut fails if it cannot read the socket.
 	Durable bool
-	// Owed says that the worker's socket has more than a [Goodbye] for the far end.
+	// Owed says that the worker's socket has bytes that the far end would miss.
 	Owed bool
 	// Save describes the worker's end. If it returns nil, a restore resets the connection.
 	Save func(Position) *Relayed

@@ -18,11 +18,19 @@ import (
 // Bytes are stranded if their outbound connection ends with them unsent, after the program has closed it. No call can tell it of that.
 
 const (
-	// Goodbye is the most that a client sends only to end a connection, as those of TLS and HTTP/2 do. So few bytes do not count.
+	// Goodbye is the most that a client sends only to end a connection, as those of TLS and HTTP/2 do.
 	Goodbye = 128
 	// maxStranded is how many far ends are named.
 	maxStranded = 8
 )
+
+// Missed reports whether a far end would miss so many last bytes. Once it has spoken, as it must under TLS and HTTP/2, a [Goodbye] does not count.
+func Missed(unsent int64, spoken bool) bool { return unsent > Goodbye || unsent > 0 && !spoken }
+
+// MissedOfClosed is [Missed] for a closed socket, by the kernel's counts of queued and received bytes. Both take the end of a stream for one byte.
+func MissedOfClosed(queued uint32, received uint64) bool {
+	return Missed(int64(queued)-1, received > 1)
+}
 
 // A Stranded lists the far ends of stranded bytes. The zero value is empty, and goroutines may share it.
 type Stranded struct {
@@ -144,6 +152,7 @@ func (c *capture) findStranded(saved map[tuple]bool) error {
 	var behind []netip.AddrPort
 	for family := range c.census {
 		request := inetRequest(family, unix.IPPROTO_TCP)
+		request[2] = 1 << (attrInfo - 1)
 		native.PutUint32(request[4:], 1<<finWait1|1<<closing|1<<lastAck)
 		replies, err := c.diag.query(request, unix.NLM_F_DUMP)
 		if err != nil {
@@ -154,7 +163,7 @@ func (c *capture) findStranded(saved map[tuple]bool) error {
 			switch has, relayed := saved[e.tuple]; {
 			case err != nil:
 				return err
-			case e.inode != 0 || e.inside() || e.out <= Goodbye || has:
+			case e.inode != 0 || e.inside() || !MissedOfClosed(uint32(e.out), e.received) || has:
 			case c.carry == nil:
 				c.state.Stranded = addStranded(c.state.Stranded, e.remote)
 			case !relayed:

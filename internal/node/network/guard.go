@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"github.com/miekg/dns"
-	"github.com/vishvananda/netlink"
 
 	"github.com/stet-run/stet/internal/base/spec"
 )
@@ -213,7 +212,7 @@ func (g *Guard) trimLocked() error {
 	}
 	inUse := map[netip.Addr]bool{}
 	err := g.inside(func(netns *os.File) error {
-		return visitTCP(netns, func(s *netlink.Socket, _, remote netip.AddrPort) {
+		return visitTCP(netns, func(s tcpSocket, _, remote netip.AddrPort) {
 			inUse[remote.Addr()] = inUse[remote.Addr()] || isOpen(s)
 		})
 	})

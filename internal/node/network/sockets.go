@@ -14,19 +14,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A tcpSocket is one as the kernel describes it. Its info is nil if it is only a request or in TIME-WAIT.
+type tcpSocket struct {
+	*netlink.Socket
+	info *netlink.TCPInfo
+}
+
 // visitTCP calls visit, in an actor's namespace, for each TCP socket there.
-func visitTCP(netns *os.File, visit func(s *netlink.Socket, local, remote netip.AddrPort)) error {
+func visitTCP(netns *os.File, visit func(s tcpSocket, local, remote netip.AddrPort)) error {
 	end := func(ip net.IP, port uint16) netip.AddrPort {
 		addr, _ := netip.AddrFromSlice(ip)
 		return netip.AddrPortFrom(addr.Unmap(), port)
 	}
 	return Enter(netns, func() error {
 		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-			all, err := netlink.SocketDiagTCP(family)
+			all, err := netlink.SocketDiagTCPInfo(family)
 			if err != nil {
 				return err
 			}
-			for _, s := range all {
+			for _, found := range all {
+				s := tcpSocket{found.InetDiagMsg, found.TCPInfo}
 				visit(s, end(s.ID.Source, s.ID.SourcePort), end(s.ID.Destination, s.ID.DestinationPort))
 			}
 		}
@@ -38,16 +45,22 @@ func leadsOut(local, remote netip.AddrPort) bool {
 	return local.Addr() == Address && remote.Addr() != Address && remote.Port() != 0
 }
 
+// A Closed is a socket that no process has. Both its counts take the end of a stream for one byte.
+type Closed struct {
+	Queued   uint32
+	Received uint64
+}
+
 // Queued returns how much a peer outside the actor has yet to acknowledge of the TCP sockets in an actor's namespace. Relayed are the
 // addresses of the worker's own sockets there, which count as outside. Closing has the sockets that have been closed, by their local
-// and far ends, and the end of a stream counts as one byte. Open has those of the others that lead to relayed, by that address.
-func Queued(netns *os.File, relayed ...netip.AddrPort) (closing map[[2]netip.AddrPort]uint32, open map[netip.AddrPort]uint32, _ error) {
-	closing, open = map[[2]netip.AddrPort]uint32{}, map[netip.AddrPort]uint32{}
-	return closing, open, visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
+// and far ends. Open has those of the others that lead to relayed, by that address.
+func Queued(netns *os.File, relayed ...netip.AddrPort) (closing map[[2]netip.AddrPort]Closed, open map[netip.AddrPort]uint32, _ error) {
+	closing, open = map[[2]netip.AddrPort]Closed{}, map[netip.AddrPort]uint32{}
+	return closing, open, visitTCP(netns, func(s tcpSocket, local, remote netip.AddrPort) {
 		switch {
-		case s.WQueue == 0:
+		case s.WQueue == 0 || s.info == nil:
 		case s.INode == 0 && (leadsOut(local, remote) || slices.Contains(relayed, remote)):
-			closing[[2]netip.AddrPort{local, remote}] = s.WQueue
+			closing[[2]netip.AddrPort{local, remote}] = Closed{s.WQueue, s.info.Bytes_received}
 		case slices.Contains(relayed, remote):
 			open[remote] = s.WQueue
 		}
@@ -79,7 +92,7 @@ func TimedOut(netns *os.File) (count uint64, err error) {
 
 // Held reports whether a process has the TCP socket at those addresses in an actor's namespace.
 func Held(netns *os.File, local, remote netip.AddrPort) (held bool, err error) {
-	err = visitTCP(netns, func(s *netlink.Socket, l, r netip.AddrPort) { held = held || l == local && r == remote && s.INode != 0 })
+	err = visitTCP(netns, func(s tcpSocket, l, r netip.AddrPort) { held = held || l == local && r == remote && s.INode != 0 })
 	return held, err
 }
 
@@ -87,11 +100,11 @@ func Held(netns *os.File, local, remote netip.AddrPort) (held bool, err error) {
 func ResetOutward(netns *os.File) error { return resetTo(netns, func(netip.Addr) bool { return true }) }
 
 // isOpen reports whether a process has the socket, or it has bytes left to send.
-func isOpen(s *netlink.Socket) bool { return s.INode != 0 || s.WQueue > 0 }
+func isOpen(s tcpSocket) bool { return s.INode != 0 || s.WQueue > 0 }
 
 func resetTo(netns *os.File, chosen func(far netip.Addr) bool) error {
 	var failure error
-	err := visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
+	err := visitTCP(netns, func(s tcpSocket, local, remote netip.AddrPort) {
 		if leadsOut(local, remote) && isOpen(s) && chosen(remote.Addr()) {
 			if err := netlink.SocketDestroy(net.TCPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(remote)); !errors.Is(err, unix.ENOENT) {
 				failure = cmp.Or(failure, err)

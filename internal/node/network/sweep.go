@@ -69,7 +69,7 @@ func (n *Node) sweepFlows(least int, silence time.Duration) {
 func (g *Guard) addSocketless(set map[flowEnds]bool, link netip.Addr, flows []flowEnds) {
 	held := map[flowEnds]bool{}
 	err := g.inside(func(netns *os.File) error {
-		return visitTCP(netns, func(_ *netlink.Socket, local, remote netip.AddrPort) {
+		return visitTCP(netns, func(_ tcpSocket, local, remote netip.AddrPort) {
 			held[flowEnds{netip.AddrPortFrom(link, local.Port()), remote}] = true
 		})
 	})

@@ -24,12 +24,12 @@ func (s *Set) Owes() bool {
 
 // owed reports whether bytes that a far end would miss are in the socket, or may be in its forwarder's.
 func (c *conn) owed() bool {
-	kept, _ := c.socket.Offsets()
+	kept, delivered := c.socket.Offsets()
 	arrived := int64(kept)
 	if c.socket.owes() {
 		arrived = min(arrived, c.answered.Load())
 	}
-	return c.Role == outbound && int64(c.socket.received()) > arrived+sockets.Goodbye
+	return c.Role == outbound && sockets.Missed(int64(c.socket.received())-arrived, delivered > 0)
 }
 
 // strand tells the actor of a connection that a fault is about to end, if that loses bytes and the program has closed it.
@@ -68,13 +68,22 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 	return err
 }
 
-// GiveUp follows the last Flush. The bytes that wait for a forwarder which is out of reach end with the instance.
-func (s *Set) GiveUp() {
+// GiveUp follows the last Flush. Whatever closed connections have not sent by then ends with the instance, unless a commit is to release it.
+func (s *Set) GiveUp(netns *os.File) error {
+	relayed := map[[2]netip.AddrPort]bool{}
 	for _, c := range s.list() {
-		if c.waiting.Load() {
+		relayed[c.atActor] = true
+		if c.waiting.Load() || c.held == nil || !c.held.overdue.Load() {
 			s.strand(c)
 		}
 	}
+	closing, _, err := network.Queued(netns)
+	for ends, c := range closing {
+		if !relayed[ends] && sockets.MissedOfClosed(c.Queued, c.Received) {
+			s.actor.Strand(ends[1])
+		}
+	}
+	return err
 }
 
 // Overdue returns the connections whose durable replies were waiting for a commit when Flush gave up, or nil.
@@ -94,7 +103,7 @@ type Backlog struct {
 
 	// inbound has the gateways' connections by the address of the worker's socket.
 	inbound map[netip.AddrPort]*conn
-	closing map[[2]netip.AddrPort]uint32
+	closing map[[2]netip.AddrPort]network.Closed
 	// due is how far the actor had written to each of inbound, or somewhat further.
 	due map[netip.AddrPort]uint64
 }
@@ -140,9 +149,9 @@ func (b *Backlog) look(netns *os.File) (p progress, _ error) {
 			b.due[at] = c.socket.received() + uint64(open[at])
 		}
 	}
-	for ends, unsent := range closing {
-		if b.closing[ends] > 0 && (b.direct || b.inbound[ends[1]] != nil) {
-			p.pending, p.unsent = p.pending+1, p.unsent+uint64(unsent)
+	for ends, c := range closing {
+		if b.closing[ends].Queued > 0 && (b.direct || b.inbound[ends[1]] != nil) {
+			p.pending, p.unsent = p.pending+1, p.unsent+uint64(c.Queued)
 		}
 	}
 	for _, c := range b.conns {

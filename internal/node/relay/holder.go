@@ -17,6 +17,7 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
@@ -107,6 +108,7 @@ func hold() {
 		}
 		worker.Close()
 	}
+	_ = os.Remove(filepath.Join(filepath.Dir(path), inventoryFile)) // There may be none.
 }
 
 // continueOnCalls has each connection to a listener continue this process, if it is stopped.
@@ -127,20 +129,25 @@ type holder struct {
 	// forsaken says that one has been given up, which may yet run and wait at its socket.
 	forsaken bool
 	// all has the worker's own descriptors, for a holder that must be replaced.
-	all map[string]held
+	all       map[string]held
+	inventory inventory
 }
 
-// openHolder returns the sockets that the last worker in dir has left. They count as held.
-func openHolder(dir string) (_ *holder, found []held, err error) {
-	h := &holder{all: map[string]held{}}
+// openHolder returns the sockets that the last worker in dir has left, which count as held. If no holder answers, lost has the stakes that one had.
+func openHolder(dir string) (_ *holder, found []held, lost []stake, err error) {
+	h := &holder{all: map[string]held{}, inventory: newInventory()}
 	if h.dir, err = os.Open(dir); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	found, _ = h.connect(heirTimeout) // Mostly there is none.
+	if found, err = h.connect(heirTimeout); err != nil { // Mostly there is neither.
+		lost, _ = statefile.Load[[]stake](filepath.Join(dir, inventoryFile))
+	}
+	h.inventory.stale = true
 	for _, one := range found {
 		h.all[one.key()] = one
+		h.inventory.add(one)
 	}
-	return h, found, nil
+	return h, found, lost, nil
 }
 
 // address is short however long the directory's path is.
@@ -225,6 +232,7 @@ func (h *holder) hold(key string, record []byte, fd int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.all[key] = held{append([]byte(key), record...), fd}
+	h.inventory.add(h.all[key])
 	if h.sendLocked(h.all[key]) == nil {
 		return
 	}
@@ -253,6 +261,7 @@ func (h *holder) drop(key string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.all, key)
+	h.inventory.remove(key)
 	_ = h.sendLocked(held{[]byte(key), -1}) // Mend starts another.
 }
 
@@ -285,6 +294,7 @@ func (h *holder) close() {
 		return
 	}
 	h.mend(heirTimeout)
+	h.saveInventory()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if clear(h.all); h.conn != nil {

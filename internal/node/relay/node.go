@@ -64,9 +64,10 @@ type Node struct {
 	mu    sync.Mutex
 	lease string
 	sets  map[*Set]bool
-	// unclaimed and pasts have what the last worker left of instances, until Recovered.
+	// unclaimed, pasts and bereft have what the last worker left of instances, until Recovered.
 	unclaimed []*conn
 	pasts     map[instance]past
+	bereft    []stake
 	links     map[string]*keptLink
 	lost      []Forwarded
 }
@@ -82,7 +83,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.copies.Total = max(fair.Memory()/64, 512<<20) / usualOutput
 	var found []held
 	if config.Dir != "" {
-		if n.holder, found, err = openHolder(config.Dir); err != nil {
+		if n.holder, found, n.bereft, err = openHolder(config.Dir); err != nil {
 			return nil, fmt.Errorf("find the last worker's connections: %w", err)
 		}
 	}
@@ -161,7 +162,10 @@ func (n *Node) Recovered() {
 	for _, p := range n.pasts {
 		p.release(n.holder)
 	}
-	n.unclaimed, n.pasts = nil, nil
+	n.unclaimed, n.pasts, n.bereft = nil, nil, nil
+	if n.holder != nil { // Until now the last worker's inventory had to stay.
+		n.watching.Go(func() { n.holder.keepInventory(n.ctx) })
+	}
 }
 
 // Close tells every peer to wait, and leaves the connections to the next worker.

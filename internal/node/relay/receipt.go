@@ -28,10 +28,10 @@ type receipt struct {
 }
 
 // unsentOf adds up what closed sockets have yet to send.
-func unsentOf(closing map[[2]netip.AddrPort]uint32) (unsent uint64) {
-	for _, bytes := range closing {
-		if bytes > sockets.Goodbye {
-			unsent += uint64(bytes)
+func unsentOf(closing map[[2]netip.AddrPort]network.Closed) (unsent uint64) {
+	for _, c := range closing {
+		if sockets.MissedOfClosed(c.Queued, c.Received) {
+			unsent += uint64(c.Queued)
 		}
 	}
 	return unsent

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -20,7 +21,7 @@ func (l *lives) flushAll(ctx context.Context, r *running) {
 	}
 	defer func() {
 		if ctx.Err() == nil {
-			r.connections.GiveUp()
+			r.withNetNS("look for the unsent bytes of an exited actor", r.connections.GiveUp)
 		}
 	}()
 	r.flush(ctx)
@@ -67,13 +68,6 @@ func (r *running) recordExit(ctx context.Context, commit func() error) error {
 	if err := commit(); err != nil || overdue == nil {
 		return err
 	}
-	netns, err := r.NetNS()
-	if err == nil {
-		defer netns.Close()
-		err = overdue.Flush(ctx, netns)
-	}
-	if err != nil {
-		slog.Warn("send the last replies of an exited actor", "actor", r.ID(), "error", err)
-	}
+	r.withNetNS("send the last replies of an exited actor", func(netns *os.File) error { return overdue.Flush(ctx, netns) })
 	return nil
 }

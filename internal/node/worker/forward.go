@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"time"
 
 	"connectrpc.com/connect"
@@ -108,13 +109,18 @@ func (r *running) leaving() (left func(committed, moved bool)) {
 
 // flush sends what a program that has exited had sent last. A far end that does not take it is reset with the instance.
 func (r *running) flush(ctx context.Context) {
+	r.withNetNS("send the last bytes of an exited actor's connections", func(netns *os.File) error { return r.connections.Flush(ctx, netns) })
+}
+
+// withNetNS does a job in the instance's network, if it has one, and logs a failure.
+func (r *running) withNetNS(job string, do func(netns *os.File) error) {
 	netns, err := r.NetNS()
 	if err == nil {
 		defer netns.Close()
-		err = r.connections.Flush(ctx, netns)
+		err = do(netns)
 	}
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		slog.Warn("send the last bytes of an exited actor's connections", "actor", r.ID(), "error", err)
+		slog.Warn(job, "actor", r.ID(), "error", err)
 	}
 }
 

@@ -163,7 +163,19 @@ func (l *lives) room() int64 {
 func (l *lives) recovered(in Instance) {
 	r := l.add(in, 0)
 	l.worker.adopt(r)
-	l.tell(func(now time.Duration) { l.node.Recovered(now, in.ID(), r.epoch, l.worker.host.Deadline(in.ID())) })
+	remotes, bereft := l.worker.relay.Bereft(in.ID(), r.epoch)
+	durable := in.Spec().DurableConnections
+	if !durable { // Any of those may have been closed with bytes unsent.
+		for _, remote := range remotes {
+			r.Strand(remote)
+		}
+	}
+	l.tell(func(now time.Duration) {
+		l.node.Recovered(now, in.ID(), r.epoch, l.worker.host.Deadline(in.ID()))
+		if durable && bereft { // Their anchors wait, and its last generation still has them.
+			l.node.Broke(now, in.ID(), errors.New("its durable connections were lost with stet-sockets"))
+		}
+	})
 	go l.watch(r)
 }
 
