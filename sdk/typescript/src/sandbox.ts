@@ -270,13 +270,13 @@ export class Sandbox {
   /** Returns its program's exit code, once that has exited. It throws an UnsentError if last bytes may not have arrived. */
   async wait(options?: NoOptions): Promise<number> {
     checkOptions(options, {});
-    for (let id; ; await sleep(waitStepMs)) {
+    for (let id; ; ) {
       const { actor } = await this.call<{ actor: Actor }>("Inspect");
       id ??= actor.id;
       if (actor.id !== id) throw failure("not_found", `${this.sandboxId} was removed, and another sandbox has the name now`);
-      if (actor.exitCode === undefined) continue;
-      if (actor.unsent) throw new UnsentError(this.sandboxId, actor.exitCode);
-      return actor.exitCode;
+      if (actor.unsent) throw new UnsentError(this.sandboxId, actor.exitCode ?? 0);
+      if (actor.exitCode !== undefined) return actor.exitCode;
+      await sleep(waitStepMs);
     }
   }
 
