@@ -12,7 +12,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/broker"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -40,9 +39,6 @@ var CanNest = sync.OnceValue(func() error {
 
 // CanLandlock is like CanNest, for the part of them that Landlock makes.
 func CanLandlock() error { return cmp.Or(CanNest(), landlock.Load()) }
-
-// NestingSince is the first version that restores them.
-const NestingSince version.Version = 5
 
 // nesting is listed like guardRegions, so that no worker without it is given such an actor.
 const nesting = "nested_sandboxes"
@@ -88,7 +84,7 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 	if err != nil {
 		return err
 	}
-	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey, p.Procs[0], c.clusterVersion())
+	k.table.Namespaces, k.table.Mounts = survey, mounts.NewTable(sb, survey, p.Procs[0])
 	k.NestedIPC = map[nest.ID]*sysv.State{}
 	for id, members := range survey.Occupied(nest.IPC) {
 		if k.NestedIPC[id], err = sysv.CaptureNested(sb, members); err != nil {
@@ -109,10 +105,7 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 func (k *capture) captureNested() error {
 	err := k.table.Mounts.Capture(k.objects)
 	k.Mounts, k.Tasks.Landlock = k.table.Mounts.State(), k.table.Landlock.State()
-	if k.Tasks.Nest(k.table.Namespaces); k.nests() {
-		// A release that passed over the new fields would let the processes out of their sandboxes.
-		k.Version = version.State.Stamp(NestingSince)
-	}
+	k.Tasks.Nest(k.table.Namespaces)
 	return err
 }
 

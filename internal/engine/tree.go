@@ -138,7 +138,7 @@ func Attach(c Config) (*Tree, error) {
 	}
 	t := &Tree{
 		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
-		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox, c.Version),
+		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
 		sessions: map[string]*Session{}, draining: map[*Session]slot{}, alarms: map[pidns.HostPID]*time.Timer{}, tmpfsDirs: mounts.NewCollector(c.Sandbox),
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
@@ -33,7 +32,7 @@ func (r *Repo) CopyBuild(ctx context.Context, tenant string, m images.Image, fro
 const unknownSize = 1 << 30
 
 func (w *Writer) storeCopy(ctx context.Context, number uint64, cut Cut, from Copy) (*Upload, error) {
-	base := &baseline{manifest: format.Manifest{Version: version.Manifest.Stamp(version.Named)}}
+	base := &baseline{}
 	cut.Changes = []page.Change{{Written: page.Ranges{{End: unknownSize}}}}
 	var refusal error
 	u, err := w.store(ctx, base, number, cut, func(p *packer) (*draft, error) {

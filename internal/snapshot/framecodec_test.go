@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/images"
 )
@@ -48,33 +47,18 @@ func TestAnImageIsStoredWithZstd(t *testing.T) {
 	}
 }
 
-func TestFramesNameTheirCodecsOnlyOnceTheClusterAllows(t *testing.T) {
-	store, repo, a := newActor(t)
-	var cluster version.Cluster
-	a = resume(t, repo.WithVersion(&cluster), a.Head(), model{})
-	expect := func(stamp int, codecs map[string]format.Codec) {
-		t.Helper()
-		g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
-		if must(t, err); g.Manifest.Version != stamp {
-			t.Errorf("the stamp is %d, not %d", g.Manifest.Version, stamp)
-		}
-		for space, want := range codecs {
-			if got := g.Index[space][0].Frame.Codec; got != want {
-				t.Errorf("under stamp %d, %s has codec %d, not %d", stamp, space, got, want)
-			}
-		}
-		headHolds(t, repo, "a", a.now)
-	}
-	a.write("old", 0, 4, 2)
-	expect(3, map[string]format.Codec{"old": format.Unnamed})
-
-	a = resume(t, a.repo, a.Head(), a.now)
-	cluster.Raise(version.Named)
+func TestFramesNameTheirCodecs(t *testing.T) {
+	_, repo, a := newActor(t)
 	a.write("text", 0, 4, 2)
 	a.write("noise", 0, 1, 1)
-	expect(5, map[string]format.Codec{"old": format.Unnamed, "text": format.MinLZ, "noise": format.Raw})
-
-	a = resume(t, NewRepo(store), a.Head(), a.now) // This worker has heard from no leader yet.
-	a.write("more", 0, 4, 2)
-	expect(5, map[string]format.Codec{"text": format.MinLZ, "more": format.MinLZ})
+	g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
+	if must(t, err); g.Manifest.Version != 5 {
+		t.Errorf("the stamp is %d", g.Manifest.Version)
+	}
+	for space, want := range map[string]format.Codec{"text": format.MinLZ, "noise": format.Raw} {
+		if got := g.Index[space][0].Frame.Codec; got != want {
+			t.Errorf("%s has codec %d, not %d", space, got, want)
+		}
+	}
+	headHolds(t, repo, "a", a.now)
 }

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -372,15 +371,6 @@ func TestAfterARecoveryAWriterCommitsBeforeItRunsAhead(t *testing.T) {
 	before := p.MayRunAhead()
 	if p.save(t); before || !p.MayRunAhead() {
 		t.Errorf("it may before the commit: %t, and after: %t", before, p.MayRunAhead())
-	}
-}
-
-func TestNoWriterRunsAheadBesideAnEarlierRelease(t *testing.T) {
-	p := newPair(t)
-	old := resume(t, p.all.WithVersion(&version.Cluster{}), p.Head(), p.now)
-	must(t, old.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
-	if old.save(t); old.MayRunAhead() || !p.MayRunAhead() {
-		t.Error("it is not the cluster's version that decides")
 	}
 }
 

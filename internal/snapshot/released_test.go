@@ -12,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 )
 
@@ -109,9 +108,7 @@ func TestActorsOfTheReleasedFormatCarryOn(t *testing.T) {
 // Commit 235eed42 wrote the bucket. Actor a has raw and MinLZ frames that name no codec, and patches, and b is its fork.
 func TestFormat4OpensWholeAndCarriesOnInFormat5(t *testing.T) {
 	store, models := bucketIn(t, "testdata/format4.zip")
-	var cluster version.Cluster
-	cluster.Raise(version.Named)
-	repo := NewRepo(store).WithVersion(&cluster)
+	repo := NewRepo(store)
 	keepsExactly(t, repo, models)
 
 	h, err := repo.Heads.Takeover(bg, "a", heads.Owner{Node: "n1", Lease: "l1"}, second)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -108,7 +107,7 @@ func (w *Writer) copyBase(tip *baseline) error {
 	}
 	for _, l := range layers {
 		if len(w.spool.Among([]string{l.Ref.Key})) == 0 && c.layer(l.Ref) == nil {
-			c.Layers = append(c.Layers, layerCopy{l.Ref, l.Index.Columns(version.Current)})
+			c.Layers = append(c.Layers, layerCopy{l.Ref, l.Index.Columns()})
 		}
 	}
 	var err error

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
@@ -32,7 +31,7 @@ func (p *packer) addState(m *format.Manifest, state []byte, base stateBase) (_ s
 		}
 	}
 	m.State, err = p.addRecord(state)
-	if err != nil || version.Version(m.Version) < version.Named || m.State.Length < leastBase || len(state) > mostBase {
+	if err != nil || m.State.Length < leastBase || len(state) > mostBase {
 		return stateBase{}, err
 	}
 	return stateBase{m.State, format.NewDiffer(state), m.State.Length, 1}, nil

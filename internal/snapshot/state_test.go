@@ -5,36 +5,31 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-func TestMostStatesAreStoredAsDeltasOnceTheClusterReadsThem(t *testing.T) {
-	for _, v := range []version.Version{version.Oldest, version.Current} {
-		_, repo, a := newActor(t)
-		repo.cluster = new(version.Cluster)
-		repo.cluster.Raise(v)
-		a.largeState = true
-		const commits = 200
-		deltas := 0
-		for i := range uint64(commits) {
-			a.write("m", i%50, 1, 2*i+1)
-			g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
-			must(t, err)
-			m := g.Manifest
-			if !bytes.Equal(g.State, stateAt(m.CutAt)) {
-				t.Fatalf("generation %d has another state", m.Generation)
-			}
-			if m.StateBase == (format.Ref{}) {
-				continue
-			}
-			if deltas++; m.State.Length > 200 || m.Packs[m.StateBase.Key].Size == 0 {
-				t.Fatalf("the delta has %d bytes, and its base's pack is listed as %+v", m.State.Length, m.Packs[m.StateBase.Key])
-			}
+func TestMostStatesAreStoredAsDeltas(t *testing.T) {
+	_, repo, a := newActor(t)
+	a.largeState = true
+	const commits = 200
+	deltas := 0
+	for i := range uint64(commits) {
+		a.write("m", i%50, 1, 2*i+1)
+		g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
+		must(t, err)
+		m := g.Manifest
+		if !bytes.Equal(g.State, stateAt(m.CutAt)) {
+			t.Fatalf("generation %d has another state", m.Generation)
 		}
-		if v == version.Oldest && deltas > 0 || v == version.Current && deltas < commits*3/4 {
-			t.Errorf("at version %d, %d of %d states are deltas", v, deltas, commits)
+		if m.StateBase == (format.Ref{}) {
+			continue
 		}
+		if deltas++; m.State.Length > 200 || m.Packs[m.StateBase.Key].Size == 0 {
+			t.Fatalf("the delta has %d bytes, and its base's pack is listed as %+v", m.State.Length, m.Packs[m.StateBase.Key])
+		}
+	}
+	if deltas < commits*3/4 {
+		t.Errorf("%d of %d states are deltas", deltas, commits)
 	}
 }
 

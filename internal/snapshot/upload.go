@@ -224,14 +224,11 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 
 	// A worker may have yet to hear what its base's stamp shows, and the layers that it keeps need that stamp.
 	v := max(w.repo.cluster.Load(), version.Version(base.manifest.Version))
-	if w.repo.Packs.Ring() != nil {
-		v = max(v, version.Encrypted)
-	}
 	m := format.Manifest{Version: version.Manifest.Stamp(v), Generation: number, CutAt: cut.At, Needs: cut.Needs, Footprint: cut.Footprint, Packs: map[string]format.PackInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.Ref == (format.Ref{}) {
-			if l.Ref, err = p.addRecord(l.Index.Columns(v)); err != nil {
+			if l.Ref, err = p.addRecord(l.Index.Columns()); err != nil {
 				return nil, err
 			}
 		}

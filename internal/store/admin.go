@@ -44,7 +44,7 @@ type Status struct {
 	Warning string `json:"warning,omitempty"`
 	// Splitting says that the node is ready but for its shards, which it cannot check until the groups have split.
 	Splitting bool `json:"splitting,omitempty"`
-	// Lowest is the version of the store's oldest node. Nodes before version 6 leave it out, as do those that know no store yet.
+	// Lowest is the version of the store's oldest node. A node that knows no store yet leaves it out.
 	Lowest uint32 `json:"lowest,omitempty"`
 	// Members maps the name of each node of the store to its peer address.
 	Members map[string]string `json:"members,omitempty"`

@@ -135,6 +135,9 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if err := n.view.FindStore(); err != nil {
 		return err
 	}
+	if err := n.view.LeaveOldVersion(); err != nil {
+		return err
+	}
 	if env.damaged {
 		return n.mendMetadata(metaFS)
 	}

@@ -19,6 +19,8 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/store/member"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
 )
 
 // The archive holds three disks that commit ddd961b wrote, and must never be written again.
@@ -44,14 +46,18 @@ func releasedCluster(t *testing.T) *cluster {
 
 func TestAStoresVersionWaitsForItsClusters(t *testing.T) {
 	c := releasedCluster(t)
-	stamp := func() (format int) {
+	stored := func() version.Version {
+		var r roster.Roster
 		c.waitReady()
 		c.shutDown(0)
 		db := must(openMeta(c.nodes[0].cfg, vfs.Default))
-		format = must(member.BeginRun(db, c.nodes[0].cfg.Name)).Format
+		must(record.Load(db, []byte("n/roster"), &r))
+		if stamp := must(member.BeginRun(db, c.nodes[0].cfg.Name)).Format; stamp != version.Disk.Stamp(r.Format()) {
+			t.Errorf("the disk has the stamp %d", stamp)
+		}
 		must(0, db.Close())
 		c.start(0)
-		return format
+		return r.Format()
 	}
 	c.start(0)
 	c.start(2)
@@ -63,12 +69,12 @@ func TestAStoresVersionWaitsForItsClusters(t *testing.T) {
 		}
 		return nil
 	})
-	if time.Sleep(time.Second); stamp() != version.Disk.Stamp(version.Oldest) {
+	if time.Sleep(time.Second); stored() != version.Oldest {
 		t.Fatal("it has risen before the cluster's")
 	}
 	c.put(1, version.Key, fmt.Append(nil, version.Current))
 	c.eventually("rise", func() error {
-		if stamp() != version.Disk.Stamp(version.Current) {
+		if stored() != version.Current {
 			return errors.New("it has not")
 		}
 		return nil

@@ -13,7 +13,7 @@ import (
 // raiseVersion gives the store the lowest of its members', as far as the cluster's has risen. One that no controller has used waits for none.
 func (n *node) raiseVersion() {
 	ctx, r := n.local.Ctx, n.view.Roster()
-	if r.Lowest() <= r.Format() || !n.registrar.Steward() {
+	if uint32(r.Lowest()) <= r.Level || !n.registrar.Steward() {
 		return
 	}
 	limit := version.Current

@@ -23,7 +23,7 @@ func TestALeaderWhoseClockIsAheadRemovesNoActor(t *testing.T) {
 	announce := func() {
 		for _, name := range []string{"c8", "c9"} {
 			leader := stetv1connect.NewControlServiceClient(c.as(pki.Controller, name, pki.Controller), "https://"+c.controllers[0])
-			must(leader.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Address: c.address(9, 7100), ClockMs: time.Now().Add(-24 * time.Hour).UnixMilli()})))(t)
+			must(leader.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Version: uint32(version.Current), Address: c.address(9, 7100), ClockMs: time.Now().Add(-24 * time.Hour).UnixMilli()})))(t)
 		}
 	}
 	announce()

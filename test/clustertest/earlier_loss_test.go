@@ -187,7 +187,7 @@ func TestAStepOfTheWallClockHidesNoRollback(t *testing.T) {
 	fork := c.forkUnderNextLeader()
 	for _, name := range []string{"c8", "c9"} { // All nodes here share one clock, so two further ones outvote it.
 		leader := stetv1connect.NewControlServiceClient(c.as(pki.Controller, name, pki.Controller), "https://"+c.controllers[0])
-		must(leader.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Address: c.address(9, 7100), ClockMs: time.Now().Add(time.Minute).UnixMilli()})))(t)
+		must(leader.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Version: uint32(version.Current), Address: c.address(9, 7100), ClockMs: time.Now().Add(time.Minute).UnixMilli()})))(t)
 	}
 	c.eventually("the agreed time has stepped", func() bool { return wallclock.Lag(time.Now()) > 0 })
 	fork("b", before, "rolled back")

@@ -9,10 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/format"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
@@ -95,29 +92,4 @@ func TestNoRestartOrRollbackRunsAnActorWhoseLifetimeIsOver(t *testing.T) {
 	c.eventually("it has expired", func() bool { return c.inspect("a").State == "suspended" })
 	refused(t, errOf(c.Restart(c.ctx, "a")), connect.CodeFailedPrecondition, "lifetime")
 	refused(t, errOf(c.Rollback(c.ctx, "a", c.inspect("a").Generation)), connect.CodeFailedPrecondition, "lifetime")
-}
-
-func TestARestartWorksDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 0)
-	old := stetv1connect.NewControlServiceClient(c.as(pki.Egress, "old", pki.Controller), "https://"+c.controllers[0])
-	c.eventually("a node of version 5 is known", func() bool {
-		return errOf(old.Announce(c.ctx, connect.NewRequest(&v1.AnnounceRequest{Version: 5}))) == nil
-	})
-	c.addWorker(1)
-	c.awaitReady()
-	c.run("a", "")
-	id, host := must(c.Suspend(c.ctx, "a"))(t).Id, c.nodes["w1"].host
-	refused(t, errOf(c.Restart(c.ctx, "a", "other")), connect.CodeFailedPrecondition, "finish the upgrade")
-
-	host.slow.Lock()
-	restart := background(func() error { return errOf(c.Restart(c.ctx, "a")) })
-	c.eventually("its worker has begun to start it", func() bool { return host.reading.Load() > 0 })
-	must(host.repo.Heads.Update(c.ctx, id, func(h *heads.Head, _ bool) error {
-		h.Wishes, h.Trial = nil, nil // As a worker of version 5 leaves it.
-		h.KeepStanding()
-		return nil
-	}))(t)
-	host.slow.Unlock()
-	check(t, restart())
 }

@@ -4,31 +4,42 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/version"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
-// Only from version 6 does the index remember the store's pulse.
+func (c *cluster) controlAs(role pki.Role, name string) stetv1connect.ControlServiceClient {
+	return stetv1connect.NewControlServiceClient(c.as(role, name, pki.Controller), "https://"+c.controllers[0])
+}
+
 func TestAnOldStoreNodeHoldsTheClustersVersion(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0)
 	stores := c.addStores()
 	c.addWorker(1)
-	closes := func() bool {
-		c.awaitReady()
-		time.Sleep(4 * time.Second) // The version may rise meanwhile.
-		c.kill("c1")
-		must(c.store.Put(c.ctx, recovery.PulseKey, []byte("1"), blob.Condition{}))(t)
-		c.start("c1")
-		var pulse []byte
-		c.eventually("the leader has read the pulse", func() bool {
-			pulse, _, _ = c.store.Get(c.ctx, recovery.PulseKey)
-			return string(pulse) != "1"
-		})
-		return string(pulse) == recovery.WentBack
+	c.awaitReady()
+	key := must(c.CreateToken(c.ctx, "acme"))(t)
+	told := func() version.Version {
+		holder := must(c.controlAs(pki.Controller, "c1").Authenticate(c.ctx, connect.NewRequest(&v1.AuthenticateRequest{Token: key})))(t)
+		return version.Version(holder.Msg.ClusterVersion)
 	}
-	equal(t, closes(), false)
+	time.Sleep(4 * time.Second) // The version may rise meanwhile.
+	equal(t, told(), version.Oldest)
 	stores.with(func() { stores.lowest = uint32(version.Current) })
-	c.eventually("the version has risen", closes)
+	c.eventually("the version has risen", func() bool { return told() == version.Current })
+}
+
+func TestNodesBelowTheOldestVersionAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	for _, old := range []uint32{0, uint32(version.Oldest - 1)} {
+		renewal := &v1.RenewRequest{Owner: &v1.Owner{Node: "old", Lease: "l"}, Address: c.address(9, 7200), Version: old}
+		refused(t, errOf(c.controlAs(pki.Worker, "old").Renew(c.ctx, connect.NewRequest(renewal))), connect.CodeFailedPrecondition, "upgrade every node")
+		announcement := &v1.AnnounceRequest{Version: old}
+		refused(t, errOf(c.controlAs(pki.Gateway, "old").Announce(c.ctx, connect.NewRequest(announcement))), connect.CodeFailedPrecondition, "upgrade every node")
+	}
 }

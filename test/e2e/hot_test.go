@@ -32,7 +32,11 @@ const starved = "20000"
 
 func startHot(t *testing.T, workers, bandwidth string, flags ...string) hotAgent {
 	t.Helper()
-	c := localtest.Start(t, append(flags, "--workers", workers, "--bandwidth", bandwidth)...)
+	return startHotIn(t, localtest.Start(t, append(flags, "--workers", workers, "--bandwidth", bandwidth)...))
+}
+
+func startHotIn(t *testing.T, c *localtest.Cluster) hotAgent {
+	t.Helper()
 	l, err := workloads.Find("c")
 	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)

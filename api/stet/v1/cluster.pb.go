@@ -203,7 +203,7 @@ type RenewRequest struct {
 	Features []byte `protobuf:"bytes,7,opt,name=features,proto3" json:"features,omitempty"`
 	// Left out if the leader already has the newest.
 	Report *Report `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
-	// In its place, one that has `since`. A leader of version 4 would take that for whole.
+	// In its place, one that has `since`.
 	Changes *Report `protobuf:"bytes,140,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The worker's last read of the store failed.
 	StoreAway bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
@@ -212,9 +212,7 @@ type RenewRequest struct {
 	// The size of its disk, or zero if it does not say, and the room there for further actors' files.
 	DiskBytes     int64 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	DiskFreeBytes int64 `protobuf:"varint,41,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	// Always 3, without which a leader of version 4 gives it no actors.
-	Level uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
-	// The version of its build, and the highest that a leader has told it of for the cluster. Unset means 4.
+	// The version of its build, and the highest that a leader has told it of for the cluster.
 	Version        uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,33,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For how many milliseconds it has had this lease and lost no instance. Sent with a report.
@@ -358,13 +356,6 @@ func (x *RenewRequest) GetDiskFreeBytes() int64 {
 	return 0
 }
 
-func (x *RenewRequest) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
 func (x *RenewRequest) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -443,9 +434,7 @@ type RenewResponse struct {
 	ReportVersion uint64 `protobuf:"varint,2,opt,name=report_version,json=reportVersion,proto3" json:"report_version,omitempty"`
 	// The worker said that it is leaving, and nothing depends on it any more.
 	Drained bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
-	// Always 3, without which a worker of version 4 writes no patches.
-	Floor uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
-	// The highest version that all nodes have had at once. Unset means 4.
+	// The highest version that all nodes have had at once.
 	ClusterVersion uint32 `protobuf:"varint,33,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
 	Cordon uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
@@ -514,13 +503,6 @@ func (x *RenewResponse) GetDrained() bool {
 		return x.Drained
 	}
 	return false
-}
-
-func (x *RenewResponse) GetFloor() uint32 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
 }
 
 func (x *RenewResponse) GetClusterVersion() uint32 {
@@ -698,7 +680,7 @@ type Report struct {
 	// The instances elsewhere for which a frozen successor waits here.
 	Standbys  []*Report_Instance  `protobuf:"bytes,5,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	Forwarded []*Report_Forwarded `protobuf:"bytes,20,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// The cordon that the worker keeps to, or 0. A worker of an earlier release leaves it unset.
+	// The cordon that the worker keeps to, or 0.
 	Cordon *uint64 `protobuf:"varint,60,opt,name=cordon,proto3,oneof" json:"cordon,omitempty"`
 	// Under a cordon: the actors that it took on before, and that may yet run here, each with the epoch that it would have.
 	Arriving []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
@@ -1963,7 +1945,7 @@ type AnnounceRequest struct {
 	Unreachable []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// For a controller, the last count of writes to the index that a leader has told it, or 0.
 	IndexSerial uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
-	// The version of its build. Unset means 4.
+	// The version of its build.
 	Version uint32 `protobuf:"varint,32,opt,name=version,proto3" json:"version,omitempty"`
 	// For a controller, the IDs of the cluster's keys that it has.
 	ClusterKeys   []string `protobuf:"bytes,140,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
@@ -2453,9 +2435,7 @@ type WatchRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every route has now been sent once.
-	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
-	// Always set: another message follows within a quarter of a second, if only an empty one. A gateway of version 4 must be told so.
-	Steady        bool `protobuf:"varint,3,opt,name=steady,proto3" json:"steady,omitempty"`
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2500,13 +2480,6 @@ func (x *WatchRoutesResponse) GetRoutes() []*Route {
 func (x *WatchRoutesResponse) GetComplete() bool {
 	if x != nil {
 		return x.Complete
-	}
-	return false
-}
-
-func (x *WatchRoutesResponse) GetSteady() bool {
-	if x != nil {
-		return x.Steady
 	}
 	return false
 }
@@ -3270,7 +3243,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xec\x05\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xdc\x05\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -3287,8 +3260,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	" \x01(\bR\aleaving\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12&\n" +
-	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x14\n" +
-	"\x05level\x18\x1e \x01(\rR\x05level\x12\x18\n" +
+	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x18\n" +
 	"\aversion\x18  \x01(\rR\aversion\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x17\n" +
 	"\acalm_ms\x18F \x01(\x03R\x06calmMs\x12\x19\n" +
@@ -3301,12 +3273,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"restarting\x12\x13\n" +
 	"\x04zone\x18\x82\x01 \x01(\tR\x04zone\x12\x17\n" +
 	"\x06cordon\x18\xa0\x01 \x01(\x04R\x06cordon\x12\x15\n" +
-	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulseJ\x04\b\x1f\x10 \"\xe3\x02\n" +
+	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulseJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xd3\x02\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\x12'\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\x12'\n" +
 	"\x0fcluster_version\x18! \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06cordon\x18< \x01(\x04R\x06cordon\x12\x14\n" +
 	"\x05keeps\x18= \x01(\bR\x05keeps\x12\x1d\n" +
@@ -3315,7 +3286,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\adetours\x18\x82\x01 \x03(\tR\adetours\x12$\n" +
 	"\rtakes_changes\x18\x8c\x01 \x01(\bR\ftakesChanges\x12\x15\n" +
 	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\x12\x15\n" +
-	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulse\"&\n" +
+	"\x05pulse\x18\xaa\x01 \x01(\tR\x05pulseJ\x04\b\x1e\x10\x1f\"&\n" +
 	"\x0eContestRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"`\n" +
 	"\x0fContestResponse\x12\x14\n" +
@@ -3491,11 +3462,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\fsandbox_hash\x18n \x01(\fR\vsandboxHash\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"q\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06steady\x18\x03 \x01(\bR\x06steady\"\x9f\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcompleteJ\x04\b\x03\x10\x04\"\x9f\x01\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +

@@ -78,5 +78,5 @@ type Restart struct {
 	Rest  Rest `json:"rest,omitempty"`
 }
 
-// Long reports whether the command is too long for the index to hold it in the form that leaders of version 5 read.
+// Long reports whether the command is too long for the index to hold it as JSON.
 func (r Restart) Long() bool { return len(strings.Join(r.Args, " ")) > 16<<10 }

@@ -2,8 +2,6 @@ package spec
 
 import (
 	"time"
-
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 // A Rest says why an actor is suspended. Each holds it more firmly than the one before. Heads store these numbers.
@@ -31,11 +29,3 @@ func (a Actor) AtRest(why Rest) Actor {
 
 // LifetimeStopped reports whether the actor has a lifetime that counts anew once it runs.
 func (a Actor) LifetimeStopped() bool { return a.Lifetime != 0 && a.Expires.IsZero() }
-
-// Needs returns the oldest version whose nodes know all the settings. An older one would drop some, or remove an actor that is to be kept.
-func (a Actor) Needs() version.Version {
-	if a.SuspendAtExpiry || a.DurableConnections || a.Outbound.ByName() || !a.WakeAt.IsZero() {
-		return version.Controls
-	}
-	return version.Oldest
-}

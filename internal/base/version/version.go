@@ -18,70 +18,13 @@ type Version uint32
 
 const (
 	// Oldest is that of the oldest node or client that this build works beside.
-	Oldest Version = 4
+	Oldest Version = 6
 	// Current is this build's.
 	Current Version = 7
 )
 
 // Key is the object in which Stet's own store is told the cluster's version, in decimal.
 const Key = "control/version"
-
-// Named is the first version in which a frame names its codec and key, and an extent its layout.
-const Named Version = 5
-
-// Provisional is the first version in which an owner sends its follower cuts that the store does not have.
-const Provisional Version = 5
-
-// EarlyOffers is the first version in which a follower keeps a provisional cut for both sides of a commit.
-const EarlyOffers Version = 6
-
-// OfferedHostFiles is the first version in which a follower keeps and stores the host files of a provisional cut.
-const OfferedHostFiles Version = 6
-
-// Encrypted is the first version in which an actor may have keys.
-const Encrypted Version = 5
-
-// Controls is the first version in which an actor can be restarted, be given other limits, and be woken for a timer.
-const Controls Version = 5
-
-// Leaps is the version from which a recovery raises the stamp of a store node's disk, and can begin a group again empty.
-const Leaps Version = 6
-
-// Pulses is the version from which a store closes when the controllers find that it has gone back in time.
-const Pulses Version = 6
-
-// StrongCodes is the version from which a store's stripes outlive a zone and two more disks.
-const StrongCodes Version = 6
-
-// SandboxSecrets is the first version in which the ID of an E2B sandbox has a secret apart from its name.
-const SandboxSecrets Version = 6
-
-// SeenExpiries is the first whose leaders take an update that names the expiry which it has seen.
-const SeenExpiries Version = 6
-
-// Trials is the first version in which a head keeps the way back from a restart, and the outcomes of the last few.
-const Trials Version = 6
-
-// Receipts is the first version whose store lets a worker tell what has become of the bytes that an actor has left behind.
-const Receipts Version = 6
-
-// Feeds is the first version whose leaders keep feeds.
-const Feeds Version = 5
-
-// FeedCopies is the first version in which each object of a feed has a copy.
-const FeedCopies Version = 6
-
-// FeedLeaps is the first version in which a feed's cursors leap at a recovery of the store.
-const FeedLeaps Version = 6
-
-// ExportHints is the first version whose exports tell how much their files take, and that their logs are a template's.
-const ExportHints Version = 6
-
-// StoredHolds is the first version whose leaders keep cordons and a halt in the store.
-const StoredHolds Version = 6
-
-// SealedIndex is the first version whose index shuts older controllers out, encrypts secrets, and keeps the feeds' notes in bundles.
-const SealedIndex Version = 6
 
 // RareStates is the first version whose cuts may hold a traced thread in the middle of a fork or an exec or at its job's stop,
 // a TCP socket that is connected to itself, or a path of over 4,095 bytes.
@@ -99,14 +42,28 @@ const InitAlone Version = 7
 // TmpfsOnVolume is the first version whose workers restore a directory of the volume that stands in for a sandbox's tmpfs.
 const TmpfsOnVolume Version = 7
 
-// Of returns the version of a node that has reported n. Those of [Oldest] report none, or a lower number.
+// Of returns the version that a stored number stands for. A stopped cluster of any older version goes on at [Oldest].
 func Of(n uint32) Version { return max(Version(n), Oldest) }
+
+// Admit returns an error if a running node or cluster, which the error names as who, has reported a version below [Oldest].
+func Admit(who string, reported uint32) error {
+	if Version(reported) < Oldest {
+		return fmt.Errorf("%s %w", who, ErrTooOld)
+	}
+	return nil
+}
+
+// ErrTooOld is the error of [Admit].
+var ErrTooOld = fmt.Errorf("is older than version %d, the oldest that version %d runs beside: upgrade every node to version %[1]d first", Oldest, Current)
 
 // A Cluster holds the cluster's version as a node has heard it. The zero value holds [Oldest]. Goroutines may share it.
 type Cluster struct{ heard atomic.Uint32 }
 
-// Load returns the highest version heard.
-func (c *Cluster) Load() Version { return Of(c.heard.Load()) }
+// Load returns the highest version heard, and at least [Oldest].
+func (c *Cluster) Load() Version { return Of(c.Heard()) }
+
+// Heard returns the highest version heard, or 0. Only this may be passed on: [Oldest] would raise an older cluster's version.
+func (c *Cluster) Heard() uint32 { return c.heard.Load() }
 
 // Raise takes what a leader has said, which may be less than an earlier one did.
 func (c *Cluster) Raise(v Version) {

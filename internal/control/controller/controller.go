@@ -82,6 +82,9 @@ func (c candidate) Follow(address, term string) { c.link.SetLeader(address, term
 func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := c.listenForOldNodes(ctx, w); err != nil {
+		return err
+	}
 	c.leader.Index, c.leader.Vouched, c.service.CheckIndexRoom = w, c.link.Vouched(), w.CheckRoom
 	term, err := leader.New(ctx, c.leader)
 	if err != nil {
@@ -185,9 +188,8 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		return unlessDone(ctx, cmp.Or(group.Wait(), err))
 	}
 	defer stopEtcd()
-	group.Go(func() error { db.Campaign(running, self); return nil })
-	succession := leader.Succession{Store: store, Depose: db.Depose}
-	group.Go(func() error { link.Announce(running, config.Advertise, keys.IDs(), succession.Heard); return nil })
+	group.Go(func() error { return db.Campaign(running, self) })
+	group.Go(func() error { return link.Announce(running, config.Advertise, keys.IDs()) })
 	return unlessDone(ctx, group.Wait())
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
@@ -49,14 +48,10 @@ func askLeader[Req, Res any](ctx context.Context, method func(context.Context, *
 // asTenant serves a call in the name of a valid token, and within its tenant's share of the controller.
 func (s *Server) asTenant(w http.ResponseWriter, r *http.Request, token *v1.AuthenticateRequest, serve func(tenant, http.ResponseWriter, *http.Request) error) {
 	holder, err := askLeader(r.Context(), s.control.Authenticate, token)
-	if err == nil && holder.TokenId == "" {
-		err = unsupported("E2B's protocol until its controllers are all upgraded")
-	}
 	if err != nil {
 		refuse(w, r, err)
 		return
 	}
-	s.cluster.Raise(version.Version(holder.ClusterVersion))
 	s.share(w, r.WithContext(rpc.ForToken(r.Context(), holder.TokenId)), holder.Tenant, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := serve(tenant{s, holder.TokenId}, w, r); err != nil {
 			refuse(w, r, err)

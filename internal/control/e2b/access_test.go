@@ -14,7 +14,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
@@ -52,15 +51,6 @@ func TestNoBodyIsReadBeyondItsTenantsShare(t *testing.T) {
 		r.Header.Set(address.SandboxHeader, id)
 		if s.routes().ServeHTTP(w, r); w.Body.String() != "acme\n" || body.Len() == 0 {
 			t.Fatalf("%s: got %d %q, with %d bytes unread", path, w.Code, w.Body, body.Len())
-		}
-	}
-}
-
-func TestAnEarlierLeaderIsSentNoSeenExpiry(t *testing.T) {
-	b := sandbox{tenant: tenant{Server: &Server{}}, actor: &v1.Actor{}}
-	for _, v := range []version.Version{version.SeenExpiries - 1, version.SeenExpiries} {
-		if b.cluster.Raise(v); b.expires() != nil != (v == version.SeenExpiries) {
-			t.Errorf("version %d gets %v", v, b.expires())
 		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
@@ -60,13 +59,9 @@ type createOptions struct {
 
 func newName(prefix string) string { return prefix + strings.ToLower(rand.Text()) }
 
-// sandboxName returns a name with as many of the digits as gives it an ID that every node of the cluster can read.
-func (s *Server) sandboxName(digits string) string {
-	n := address.NameDigits
-	if s.cluster.Load() < version.SandboxSecrets {
-		n = address.OldNameDigits
-	}
-	return address.SandboxPrefix + strings.ToLower(digits[:n])
+// sandboxName returns a name with the first of the digits.
+func sandboxName(digits string) string {
+	return address.SandboxPrefix + strings.ToLower(digits[:address.NameDigits])
 }
 
 func environment(variables map[string]string) (env []string, _ error) {
@@ -115,11 +110,11 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	req.NewName = t.sandboxName(rand.Text())
+	req.NewName = sandboxName(rand.Text())
 	key := r.Header.Get("Idempotency-Key")
 	if key != "" {
 		sum := pki.ControllersMAC(t.secret, "creation by "+t.token+" of "+key)
-		req.NewName, req.RequestId = t.sandboxName(sum), sum[26:]
+		req.NewName, req.RequestId = sandboxName(sum), sum[26:]
 	}
 	labels, left := maps.Clone(req.Labels), req.Lifetime
 	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
@@ -219,7 +214,7 @@ func (b sandbox) fork(r *http.Request) (reply, error) {
 	for i := range results {
 		forks.Go(func() {
 			a, err := b.stet.ForkWith(r.Context(), &v1.ForkRequest{
-				Name: source.Name, NewName: b.sandboxName(rand.Text()), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
+				Name: source.Name, NewName: sandboxName(rand.Text()), Lifetime: left, SuspendAtExpiry: &b.actor.Spec.SuspendAtExpiry,
 			})
 			if err != nil {
 				_, problem := problemOf(err)

@@ -18,7 +18,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/placement"
 )
@@ -277,11 +276,8 @@ func (b *sandbox) resume(ctx context.Context, left *durationpb.Duration, s size,
 	return b.update(ctx, last)
 }
 
-// expires is for an update. It is nil only while a leader might refuse it.
+// expires returns the expiry that an update names as seen.
 func (b sandbox) expires() *timestamppb.Timestamp {
-	if b.cluster.Load() < version.SeenExpiries {
-		return nil
-	}
 	return cmp.Or(b.actor.Expires, &timestamppb.Timestamp{})
 }
 

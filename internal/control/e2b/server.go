@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
@@ -40,7 +39,6 @@ type Server struct {
 	control     stetv1connect.ControlServiceClient
 	secret      string
 	share       Share
-	cluster     version.Cluster
 	// signers and searches give turns at checking signed URLs.
 	signers, searches *semaphore.Weighted
 }

@@ -40,14 +40,13 @@ func (l log) published(ctx context.Context, cursor uint64) (tip, error) {
 	return t, err
 }
 
-// settle returns the tip for a writer, once it and its copy are the same. With copies set, a feed that has none gets them.
-func (l log) settle(ctx context.Context, reached uint64, copies bool) (tip, error) {
+// settle returns the tip for a writer, once it and its copy are the same. A feed that has no copy gets one.
+func (l log) settle(ctx context.Context, reached uint64) (tip, error) {
 	second, err := l.readTip(ctx, copyOf(l.tipKey())) // It is read first, and so is ahead only if the tip has gone back.
 	if err != nil {
 		return second, err
 	}
 	t, err := l.readTip(ctx, l.tipKey())
-	copies = copies || second.etag != ""
 	switch {
 	case err != nil:
 	case t.end() < second.end():
@@ -57,10 +56,10 @@ func (l log) settle(ctx context.Context, reached uint64, copies bool) (tip, erro
 		t.etag, err = l.swap(ctx, l.tipKey(), t, lost)
 	case t.end() == 0:
 		t, err = l.salvage(ctx, t.etag, reached)
-	case t.end() > second.end() && copies:
+	case t.end() > second.end():
 		second.etag, err = l.swap(ctx, copyOf(l.tipKey()), t, second.etag)
 	}
-	t.copies, t.copyTag = copies, second.etag
+	t.copies, t.copyTag = true, second.etag
 	return t, err
 }
 

@@ -12,7 +12,7 @@ import (
 func TestTheLossOfOneObjectCostsNoRecord(t *testing.T) {
 	r, losses := rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	var seen []Record
-	writeAmongFaults(t, Standing{Copies: true}, func(shaky *shakyStore, step int) {
+	writeAmongFaults(t, Standing{}, func(shaky *shakyStore, step int) {
 		store := shaky.Store
 		if step == 0 {
 			seen = nil

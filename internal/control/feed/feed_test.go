@@ -83,7 +83,6 @@ func noteOf(i int, actor string, kind Kind) *Note {
 
 func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
 	writeAmongFaults(t, Standing{}, func(*shakyStore, int) {})
-	writeAmongFaults(t, Standing{Copies: true}, func(*shakyStore, int) {})
 }
 
 // writeAmongFaults calls between before each step.

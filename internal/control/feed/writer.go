@@ -39,8 +39,8 @@ type Source interface {
 type Standing struct {
 	// Era changes whenever notes may have been lost, or never made. It is empty if that has not happened.
 	Era string
-	// Begun says that the feed has had records, and Copies that every leader keeps its objects' copies up to date.
-	Begun, Copies bool
+	// Begun says that the feed has had records.
+	Begun bool
 }
 
 // A writer appends to one tenant's feed. It is for one goroutine at a time.
@@ -61,8 +61,8 @@ func (w *writer) apply(records []Record) {
 }
 
 // catchUp reads the tip, and the records that the writer has yet to see.
-func (w *writer) catchUp(ctx context.Context, copies bool) (tip, error) {
-	t, err := w.log.settle(ctx, w.applied, copies)
+func (w *writer) catchUp(ctx context.Context) (tip, error) {
+	t, err := w.log.settle(ctx, w.applied)
 	if err != nil {
 		return t, err
 	}
@@ -90,7 +90,7 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 			w.source.Begin(w.log.tenant)
 		}
 	}()
-	t, err := w.catchUp(ctx, standing.Copies)
+	t, err := w.catchUp(ctx)
 	if err != nil || len(notes) == 0 {
 		return 0, err
 	}
@@ -110,7 +110,7 @@ func (w *writer) write(ctx context.Context, notes []*Note, now time.Time) (int, 
 	if err != nil {
 		return 0, err
 	}
-	vanished := standing.Begun && standing.Copies && t.end() == 0
+	vanished := standing.Begun && t.end() == 0
 	recovery, err := w.source.Recovery(ctx)
 	if err != nil {
 		return 0, err

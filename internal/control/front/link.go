@@ -91,8 +91,8 @@ func (s *Link) IsLocal() bool { return s.leader.Load().local != nil }
 func (s *Link) Vouched() uint64 { return s.vouched.Load() }
 
 // Announce keeps telling the leader that this controller is ready at an address, until ctx ends.
-// Heard gets the address and the version of each leader that answers.
-func (s *Link) Announce(ctx context.Context, address string, keys []string, heard func(context.Context, string, version.Version)) {
+// It fails with [version.ErrTooOld] if a leader is.
+func (s *Link) Announce(ctx context.Context, address string, keys []string) error {
 	for ctx.Err() == nil {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
@@ -106,7 +106,10 @@ func (s *Link) Announce(ctx context.Context, address string, keys []string, hear
 				s.vouched.Store(res.Msg.IndexSerial)
 			}
 			if err == nil {
-				heard(call, l.address, version.Of(res.Msg.LeaderVersion))
+				if err := version.Admit("the leader at "+l.address, res.Msg.LeaderVersion); err != nil {
+					cancel()
+					return err
+				}
 			}
 		}
 		select {
@@ -115,6 +118,7 @@ func (s *Link) Announce(ctx context.Context, address string, keys []string, hear
 		}
 		cancel()
 	}
+	return nil
 }
 
 // ask makes a call of the leader, and also returns who that was.
@@ -153,10 +157,5 @@ func (s *Link) Past(ctx context.Context, id string, span time.Duration) (*v1.Pas
 	past, _, err := askLeader(ctx, s, func(ctx context.Context, l *knownLeader) (*connect.Response[v1.Past], error) {
 		return l.renewals.leader.GetPast(ctx, connect.NewRequest(&v1.GetPastRequest{Id: id, Span: durationpb.New(span)}))
 	})
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		return past, err
-	}
-	at, err := s.Locate(ctx, &v1.LocateRequest{Id: id, Pending: true}) // The leader is of version 4.
-	newer := at.GetAge() != nil && at.Age.AsDuration() < span
-	return &v1.Past{Older: !newer, Newer: newer, Intact: true}, err
+	return past, err
 }

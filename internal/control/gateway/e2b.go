@@ -45,7 +45,7 @@ type e2bHosts struct {
 	asking   fair.Places
 
 	portsMu sync.Mutex
-	ports   map[string]wire.Port // By label. The routes of a leader of version 5 have no hashes.
+	ports   map[string]wire.Port // By label.
 }
 
 func (e *e2bHosts) ServeHTTP(w http.ResponseWriter, r *http.Request) {

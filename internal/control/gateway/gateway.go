@@ -156,7 +156,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { g.watch(lasting, config); return nil })
 	group.Go(func() error { rpc.WatchRevocations(ctx, config.Identity, config.Controllers); return nil })
 	group.Go(func() error { g.keepStreams(lasting); return nil })
-	group.Go(func() error { g.announce(ctx, config); return nil })
+	group.Go(func() error { return g.announce(ctx, config) })
 	group.Go(func() error {
 		defer stop(tunnel.ErrReset)
 		return g.serveUsers(ctx, l, public, config.StopTimeout)

@@ -183,8 +183,8 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 	g.routes[r.Id] = next
 }
 
-// announce keeps telling the leader that this gateway is ready.
-func (g *gateway) announce(ctx context.Context, config Config) {
+// announce keeps telling the leader that this gateway is ready. It fails only if the leader is too old.
+func (g *gateway) announce(ctx context.Context, config Config) error {
 	for ctx.Err() == nil {
 		pause := 50 * time.Millisecond
 		if g.loaded.Load() {
@@ -199,6 +199,8 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 				pause = 10 * time.Second
 			} else if err != nil {
 				pause = 200 * time.Millisecond
+			} else if err := version.Admit("the leader", res.Msg.LeaderVersion); err != nil {
+				return err
 			} else {
 				for _, address := range res.Msg.Suspects {
 					g.doubt(address)
@@ -207,4 +209,5 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 		}
 		_ = timers.Sleep(ctx, pause)
 	}
+	return nil
 }

@@ -25,9 +25,6 @@ type change struct {
 // Commit makes the writes in order, each only while this term lasts. With none, it still confirms that through a quorum.
 // No value that a user's call has shaped can fail it: see [Writer.leaveOut].
 func (w *Writer) Commit(ctx context.Context, entries []Write) error {
-	if n := len(entries) - 1; n >= 0 && entries[n].key == serialKey && w.version.Load() < version.SealedIndex {
-		entries = append(entries[:n:n], Write{key: notedKey, value: entries[n].value}, entries[n])
-	}
 	for {
 		txn, err := w.encodeFirst(entries)
 		if err == nil {

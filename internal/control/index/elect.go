@@ -34,10 +34,12 @@ func (db *DB) follow(c Candidate, address, term string) {
 	c.Follow(address, term)
 }
 
-// Campaign has c lead or follow, one term after another, until ctx ends.
-func (db *DB) Campaign(ctx context.Context, c Candidate) {
+// Campaign has c lead or follow, one term after another, until ctx ends or a term fails with [version.ErrTooOld].
+func (db *DB) Campaign(ctx context.Context, c Candidate) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	watching.Go(func() { db.keepCalendar(ctx) })
 	watching.Go(func() { db.saveCalendar(ctx) })
 	pace := retry.NewPace(5*time.Millisecond, 200*time.Millisecond)
@@ -45,7 +47,10 @@ func (db *DB) Campaign(ctx context.Context, c Candidate) {
 		err := db.oneTerm(ctx, c)
 		db.follow(c, "", "")
 		if ctx.Err() != nil {
-			return
+			return nil
+		}
+		if errors.Is(err, version.ErrTooOld) {
+			return err
 		}
 		if err == nil {
 			pace.Reset()
@@ -92,19 +97,6 @@ func (db *DB) oneTerm(ctx context.Context, c Candidate) error {
 		db.follow(c, string(res.Kvs[0].Value), fmt.Sprint(res.Kvs[0].Lease))
 	}
 	return db.awaitChange(ctx, res.Header.Revision)
-}
-
-// Depose ends the term of the controller at an address. With the embedded etcd this one leads next; with the user's own, all may stand.
-func (db *DB) Depose(ctx context.Context, address string) error {
-	res, err := db.etcd.Get(ctx, leaderKey)
-	if err != nil || len(res.Kvs) == 0 || string(res.Kvs[0].Value) != address {
-		return err
-	}
-	if db.raft != nil {
-		return db.raft.MoveLeader(ctx, uint64(db.raft.Leader()), uint64(db.raft.MemberID()))
-	}
-	_, err = db.etcd.Revoke(ctx, clientv3.LeaseID(res.Kvs[0].Lease))
-	return err
 }
 
 // awaitHeadless returns once the embedded etcd has had no leader for as long as a dead one keeps its place.

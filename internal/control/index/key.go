@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
@@ -27,16 +26,16 @@ func (w *Writer) loadKey(ctx context.Context) error {
 			return err
 		}
 		err := w.useKey()
-		if errors.Is(err, keyring.ErrNoKey) && w.version.Load() < version.SealedIndex {
+		if errors.Is(err, keyring.ErrNoKey) && w.version.Heard() == 0 {
 			w.wrapped, err = keyring.Wrapped{}, nil // An older leader has changed the cluster's key. This one has encrypted nothing.
 		}
 		return err
 	})
 }
 
-// writeCipher returns nil while the index has no key, or an older controller may have to read it.
+// writeCipher returns nil while the index has no key or no version.
 func (w *Writer) writeCipher() *keyring.Cipher {
-	if w.version.Load() < version.SealedIndex {
+	if w.version.Heard() == 0 {
 		return nil
 	}
 	return w.cipher.Load()

@@ -53,7 +53,7 @@ func TestEtcdHoldsNoSecretAndALeaderReadsThemAllUnderTheNextKey(t *testing.T) {
 	w, _ := leadWith(t, db)
 	fill(w)
 	w, _ = leadWith(t, db, first)
-	must(t, w.Commit(ctx, []Write{PutVersion(version.SealedIndex)}))
+	must(t, w.Commit(ctx, []Write{PutVersion(version.Oldest)}))
 	must(t, w.EncryptAll(ctx))
 	fill(w)
 	leadWith(t, db, first, next)

@@ -67,7 +67,7 @@ type Contents struct {
 	WrittenBy []time.Time
 	// WatchedFrom is since when this process has seen the writes of this index.
 	WatchedFrom time.Time
-	// Version is the cluster's, or [version.Oldest] if that is below [version.SealedIndex].
+	// Version is the cluster's, or 0 if the index is new or from before version 6.
 	Version version.Version
 	Members []Member
 	// Notes, by their [Write.Key], may have yet to reach their feeds. Released has, by tenant, the key of a note up to which all have.
@@ -82,7 +82,7 @@ type Contents struct {
 	Recovery string
 	// Pulse is the last that the store has confirmed.
 	Pulse recovery.Beat
-	// noted is the last serial that a leader of version 6 or later has written during an upgrade.
+	// noted is the last serial that a leader of version 6 has written beside older ones.
 	serial, noted uint64
 	// loaded becomes Actors, which would be copied each time that it grew.
 	loaded []*placement.Record
@@ -128,8 +128,8 @@ func (x *Contents) blank() bool { return !x.Complete && len(x.Actors)+len(x.Leas
 // LacksNotes reports whether something may have happened of which neither the feeds nor Notes tell:
 // the index has been lost, or its last leader may have had version 4, which notes nothing.
 func (x *Contents) LacksNotes() bool {
-	return x.blank() || x.Version < version.SealedIndex && x.noted < x.serial && slices.ContainsFunc(x.Members, func(m Member) bool {
-		return m.Role == pki.Controller && version.Of(m.Version) < version.Feeds
+	return x.blank() || x.Version == 0 && x.noted < x.serial && slices.ContainsFunc(x.Members, func(m Member) bool {
+		return m.Role == pki.Controller && m.Version < 5
 	})
 }
 
@@ -204,7 +204,7 @@ func (n *Notes) MarshalJSON() ([]byte, error) {
 	return json.Marshal(record)
 }
 
-// UnmarshalJSON implements [json.Unmarshaler]. It also reads what [PutNote] stores.
+// UnmarshalJSON implements [json.Unmarshaler]. It also reads a single note, as an index from before version 6 has them.
 func (n *Notes) UnmarshalJSON(data []byte) error {
 	if data[0] == '{' {
 		return appendJSON((*[]feed.Note)(n), data)
@@ -219,15 +219,6 @@ func (n *Notes) UnmarshalJSON(data []byte) error {
 // PutNotes keeps notes for their feeds, in one transaction with the next write. They may grow until the commit begins.
 func PutNotes(key string, notes *Notes) Write {
 	return Write{key: bundleKeys + key, value: notes, tied: true}
-}
-
-// PutNote is PutNotes for one note, in the format from before [version.SealedIndex].
-func PutNote(note feed.Note) Write {
-	type stored struct {
-		feed.Note
-		Indexed bool `json:"indexed"` // Version 5 deletes only such notes.
-	}
-	return Write{key: noteKeys + note.Key, value: stored{note, true}, tied: true}
 }
 
 // DeleteNotes forgets the notes under a [Write.Key].

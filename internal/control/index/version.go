@@ -11,7 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 )
 
-// From [version.SealedIndex] on the index holds the cluster's version, and no older controller can load it.
+// The index holds the cluster's version, and no older controller can load it.
 
 const (
 	// versionKey lies among the members, where releases that know no such key fail to decode it, and log its name.
@@ -20,7 +20,7 @@ const (
 	leaderVersionKey = leaderKey + "-version"
 )
 
-// PutVersion sets the Version of [Contents], which must be at least [version.SealedIndex]. The writes after it have that version's format.
+// PutVersion sets the Version of [Contents]. The writes after it have that version's format.
 func PutVersion(v version.Version) Write { return Write{key: versionKey, value: v} }
 
 // readVersion returns the version under a key, or 0.
@@ -59,4 +59,15 @@ func (db *DB) deposeIfOld(ctx context.Context, address string, revision int64) e
 	}
 	slog.Warn("deposing a leader whose release is too old for the cluster: upgrade it", "leader", address)
 	return db.raft.MoveLeader(ctx, uint64(db.raft.Leader()), uint64(db.raft.MemberID()))
+}
+
+// Outdated reports whether the index has members and no version, as that of a cluster below [version.Oldest] has.
+func (w *Writer) Outdated(ctx context.Context) (bool, error) {
+	if v, err := w.db.readVersion(ctx, versionKey); err != nil || v != 0 {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	members, err := w.db.etcd.Get(ctx, memberKeys, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	return err == nil && members.Count > 0, err
 }

@@ -73,7 +73,7 @@ func TestAControllerThatIsOlderThanTheIndexLosesTheLead(t *testing.T) {
 	}
 	must(t, opening.Wait())
 	must(t, retry.Do(ctx, time.Millisecond, time.Second, func() error {
-		return (&Writer{db: dbs[0]}).Commit(ctx, []Write{PutVersion(version.SealedIndex)})
+		return (&Writer{db: dbs[0]}).Commit(ctx, []Write{PutVersion(version.Oldest)})
 	}))
 	old, upgraded := dbs[0], dbs[1]
 	if old.raft.Leader() != old.raft.MemberID() {
@@ -87,6 +87,6 @@ func TestAControllerThatIsOlderThanTheIndexLosesTheLead(t *testing.T) {
 		return err
 	}))
 	won := make(winner, 1)
-	running.Go(func() error { upgraded.Campaign(ctx, won); return nil })
+	running.Go(func() error { return upgraded.Campaign(ctx, won) })
 	must(t, chans.Await(ctx, won))
 }

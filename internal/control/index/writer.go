@@ -28,7 +28,7 @@ type Writer struct {
 	wrapped  keyring.Wrapped
 	storedBy string
 	cipher   atomic.Pointer[keyring.Cipher]
-	// version is the one whose format is written.
+	// version is the cluster's, as the index has it.
 	version version.Cluster
 	// incomplete says that this term has left an actor's record out.
 	incomplete atomic.Bool
@@ -85,7 +85,7 @@ func (w *Writer) Load(ctx context.Context) (*Contents, error) {
 	for i, r := range x.loaded {
 		x.Actors[i] = *r
 	}
-	if x.Version, x.WatchedFrom = w.version.Load(), w.db.started; x.blank() {
+	if x.Version, x.WatchedFrom = version.Version(w.version.Heard()), w.db.started; x.blank() {
 		x.WatchedFrom = time.Now()
 	}
 	return x, nil

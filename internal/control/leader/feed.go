@@ -16,7 +16,6 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/index"
@@ -231,17 +230,13 @@ func (n *noter) Sync(ctx context.Context) error { return n.t.Sync(ctx) }
 
 // Recovery implements [feed.Source].
 func (n *noter) Recovery(ctx context.Context) (string, error) {
-	var v version.Version
-	if n.t.Read(func(s State) { v = s.Version() }); v < version.FeedLeaps {
-		return "", nil
-	}
 	return n.t.config.Repo.Recovery.Last(ctx)
 }
 
 // Standing implements [feed.Source].
 func (n *noter) Standing(tenant string) (s feed.Standing) {
-	n.t.Read(func(state State) {
-		s = feed.Standing{Era: n.era, Begun: n.fed[tenant], Copies: state.Version() >= version.FeedCopies}
+	n.t.Read(func(State) {
+		s = feed.Standing{Era: n.era, Begun: n.fed[tenant]}
 	})
 	return s
 }

@@ -88,25 +88,6 @@ func commit(t testing.TB, w *index.Writer, n *noter) int {
 	return len(entries)
 }
 
-func TestNotesKeepTheFormatOfVersion5UntilTheClusterHasLeftIt(t *testing.T) {
-	w := openIndex(t)
-	n := nextNoter(t, w)
-	n.t.indexVersion = version.Oldest
-	n.keepLocked(feed.Note{Event: feed.Event{Kind: feed.Drain, Actor: "1", Name: "a"}})
-	key := slices.Collect(maps.Keys(n.bundles))[0]
-	if got := n.t.next.entries[0].Key(); got != "/stet/v1/index/notes/"+key {
-		t.Errorf("version 5 does not read %s", got)
-	}
-	commit(t, w, n)
-	if n = nextNoter(t, w); n.bundles[key] == nil {
-		t.Fatal("the next leader lacks the note")
-	}
-	n.Release([]*feed.Note{{Key: key}})
-	if commit(t, w, n); len(nextNoter(t, w).bundles) != 0 {
-		t.Error("the note outlives its release")
-	}
-}
-
 // A drain takes effect with the next batch of writes, after which the leader may die.
 func TestALargeDrainsNotesReachTheIndexWithItsCordon(t *testing.T) {
 	const actors = 4500

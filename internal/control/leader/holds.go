@@ -9,7 +9,6 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -56,10 +55,7 @@ func (t *Term) readHolds(ctx context.Context) (h storedHolds, etag string, _ err
 func (t *Term) restoreHolds() error {
 	h, _, err := t.readHolds(t.ctx)
 	if err == nil && !h.Equal(placement.Holds{}) {
-		t.do(func(time.Duration) {
-			t.sched.RequireVersion(version.StoredHolds) // A worker that is listed and down would keep it from rising again.
-			t.sched.RestoreHolds(h.Holds)
-		})
+		t.do(func(time.Duration) { t.sched.RestoreHolds(h.Holds) })
 	}
 	return err
 }
@@ -95,10 +91,9 @@ func (t *Term) copyHolds(ctx context.Context) error {
 	}
 	defer end()
 	var holds placement.Holds
-	var v version.Version
-	t.look(func(time.Duration) { holds, v = t.sched.Holds(), t.sched.Version() })
+	t.look(func(time.Duration) { holds = t.sched.Holds() })
 	recovery := t.Heads.followed.Load()
-	if v < version.StoredHolds || c.stored != nil && c.stored.Equal(holds) && c.after == recovery { // An older leader would let the copy go stale.
+	if c.stored != nil && c.stored.Equal(holds) && c.after == recovery {
 		return nil
 	}
 	c.stored, c.after = nil, recovery

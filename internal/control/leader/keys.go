@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -115,21 +114,14 @@ func (ks *Keys) step() error {
 	return ks.complete(choice.ID, recovery)
 }
 
-// sealed reports whether the cluster's version lets the index be encrypted.
-func (ks *Keys) sealed() (sealed bool) {
-	ks.t.look(func(time.Duration) { sealed = ks.t.indexVersion >= version.SealedIndex })
-	return sealed
-}
-
 // done reports whether a choice leaves nothing to bring under its key.
 func (ks *Keys) done(c keyring.Choice, recovery string) bool {
-	return c.Complete && c.Recovery == recovery && (c.Index || !ks.sealed())
+	return c.Complete && c.Recovery == recovery && c.Index
 }
 
 // complete brings every actor under the key with an ID. Until it has, the store tells a later leader to do so.
 func (ks *Keys) complete(id, recovery string) error {
-	sealed := ks.sealed()
-	if err := ks.change(func(c keyring.Choice) keyring.Choice { c.Complete, c.Index = false, c.Index || sealed; return c }); err != nil {
+	if err := ks.change(func(c keyring.Choice) keyring.Choice { c.Complete, c.Index = false, true; return c }); err != nil {
 		return err
 	}
 	ks.mu.Lock()
@@ -168,11 +160,6 @@ func (ks *Keys) change(edit func(keyring.Choice) keyring.Choice) error {
 			return err
 		}
 		slog.Info("the cluster's key", "id", choice.ID, "complete", choice.Complete)
-	}
-	if choice.Index {
-		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.SealedIndex) })
-	} else if choice.ID != "" {
-		ks.t.do(func(time.Duration) { ks.t.sched.RequireVersion(version.Encrypted) })
 	}
 	ks.mu.Lock()
 	if ks.choice = choice; choice.ID != "" {
@@ -218,9 +205,6 @@ func (ks *Keys) obstacles(id string) (list []string) {
 		}
 		for _, name := range slices.Sorted(slices.Values(lacking)) {
 			list = append(list, name+" has not been started with it")
-		}
-		if ks.t.sched.Version() < version.Encrypted {
-			list = append(list, "some nodes are of an earlier release")
 		}
 	})
 	return list

@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 )
 
@@ -28,6 +27,9 @@ func (t *Term) Leases() Leases { return Leases{t} }
 // Renew implements the API. The grant is the reply, and so follows a sync.
 func (l Leases) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	if err := caller.MayRenew(ctx, req.Msg); err != nil {
+		return nil, err
+	}
+	if err := l.t.admit(req.Msg.Owner.Node, req.Msg.Version); err != nil {
 		return nil, err
 	}
 	if err := chans.Await(ctx, l.t.serial.Trusted()); err != nil {
@@ -58,6 +60,9 @@ func (l Leases) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllRe
 	}
 	answers := map[uint32]*v1.RenewResponse{}
 	for i, m := range req.Msg.Renewals {
+		if l.t.admit(m.Owner.GetNode(), m.Version) != nil {
+			continue // It is sent again alone, and then told why.
+		}
 		l.t.Clocks.Hear(m.Owner.GetNode(), m.ClockMs)
 		pulse, doubted := l.t.exchangeReceipt(m.Pulse)
 		if doubted != nil {
@@ -82,7 +87,7 @@ func (l Leases) Contest(ctx context.Context, req *connect.Request[v1.ContestRequ
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
 func (l Leases) grant(r placement.Renewal, pulse string) *v1.RenewResponse {
 	var state lease.State
-	res := &v1.RenewResponse{Floor: wire.Level, TakesChanges: true, Pulse: pulse}
+	res := &v1.RenewResponse{TakesChanges: true, Pulse: pulse}
 	if time.Since(l.t.start) > Present { // The first nodes to be heard may share the leader's machine.
 		if now, sure := l.t.Clocks.present(); sure {
 			res.PresentMs = now.UnixMilli()

@@ -53,6 +53,9 @@ func newMembers(t *Term, stored []index.Member) *Members {
 // Announce implements the API.
 func (ms *Members) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	m := index.Member{Name: caller.Of(ctx).Node, Role: caller.Of(ctx).Role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins, Version: req.Msg.Version}
+	if err := ms.t.admit(m.Name, m.Version); err != nil {
+		return nil, err
+	}
 	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
 		ms.t.serial.Witness(req.Msg.IndexSerial)
 	}

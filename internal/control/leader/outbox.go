@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/index"
 )
@@ -23,12 +22,6 @@ type bundle struct {
 
 // indexLocked puts a note in the next batch. That of a request comes right before the wish, and so in its transaction.
 func (n *noter) indexLocked(note feed.Note) {
-	if n.t.indexVersion < version.SealedIndex {
-		put := index.PutNote(note)
-		n.t.queueLocked(put)
-		n.hold(&bundle{key: put.Key()}, note)
-		return
-	}
 	next := &n.t.next
 	b := next.bundle
 	if b == nil || b.unreleased == 0 || b.bytes >= maxBundleBytes || note.Kind.IsRequest() && b.place != len(next.entries)-1 {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
@@ -26,7 +25,7 @@ const (
 	pulseTimeout          = 4 * time.Second
 	// receiptTimeout is how long a renewal may wait for the store. The next one asks again.
 	receiptTimeout = 300 * time.Millisecond
-	// closeTries is how often a store may answer after it was asked to close. One with nodes of version 5 never closes.
+	// closeTries is how often a store may answer after it was asked to close.
 	closeTries = 75
 )
 
@@ -44,9 +43,7 @@ func (t *Term) witnessStore() {
 			mirror()
 			_ = chans.Await(ctx, t.serial.Trusted()) // An old index is emptied, and would forget this step. The pulse fails if ctx has ended.
 		}, func(beat recovery.Beat) error {
-			if t.pulse.Store(&beat); t.clusterVersion() < version.Pulses {
-				return nil
-			}
+			t.pulse.Store(&beat)
 			return t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(beat)})
 		})
 		switch rest = pulseRetry; {
@@ -67,15 +64,11 @@ func (t *Term) witnessStore() {
 	}
 }
 
-// notePulse tells the witnesses, once no node can go back to version 5. That one's recoveries would leave them a pulse which the store lacks.
+// notePulse tells the witnesses.
 func (t *Term) notePulse(beat recovery.Beat) {
-	r := &receipt{beat: beat, own: true}
-	if t.clusterVersion() >= version.Pulses {
-		// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
-		_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(beat)})
-		r.text = beat.Receipt(t.config.StoreKey.Secret) // Only now, so that the next leader doubts none.
-	}
-	t.receipt.Store(r)
+	// It is not counted, as an index that lacks only this is no old copy. A failure leaves a pulse that was confirmed too.
+	_ = t.config.Index.Commit(t.ctx, []index.Write{index.PutPulse(beat)})
+	t.receipt.Store(&receipt{beat: beat, own: true, text: beat.Receipt(t.config.StoreKey.Secret)}) // Only now, so that the next leader doubts none.
 }
 
 // A receipt is what workers are given for a pulse.

@@ -51,7 +51,7 @@ func (rs Routes) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRou
 			case <-ctx.Done():
 				return ctx.Err()
 			case <-time.After(routesPulse):
-				if err := stream.Send(&v1.WatchRoutesResponse{Steady: true}); err != nil {
+				if err := stream.Send(&v1.WatchRoutesResponse{}); err != nil {
 					return err
 				}
 			}
@@ -68,7 +68,7 @@ func (rs Routes) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRou
 	defer rs.t.look(func(time.Duration) { delete(rs.t.watchers, w) })
 	for complete := false; ; {
 		n := min(len(queue), routesPerMessage)
-		res := &v1.WatchRoutesResponse{Steady: true, Complete: !complete && whole && n == len(queue)}
+		res := &v1.WatchRoutesResponse{Complete: !complete && whole && n == len(queue)}
 		var views []placement.View
 		rs.t.look(func(now time.Duration) {
 			for _, id := range queue[:n] {

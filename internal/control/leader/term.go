@@ -105,6 +105,8 @@ type Term struct {
 	next  batch
 	// indexVersion is the Version of [index.Contents] once next is written.
 	indexVersion version.Version
+	// refused has the names of the nodes that were too old. It needs no lock.
+	refused sync.Map
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
@@ -141,6 +143,7 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	}
 	t.pulse.Store(new(x.Pulse))
 	t.sched.RequireVersion(x.Version)
+	t.indexVersionLocked()
 	t.Heads, t.Members, t.Requests = newHeads(t, x.Recovery), newMembers(t, x.Members), request.NewBook(requestIndex{t})
 	t.config.Keys, t.Keys = cmp.Or(config.Keys, &keyring.Cluster{}), newKeys(t, len(x.Actors) == 0)
 	t.checks, t.lifetimes.start = newChecker(ctx, config.Store, Leases{t}.observe), t.start
@@ -265,10 +268,7 @@ func (t *Term) do(f func(now time.Duration)) {
 			t.notes.lapsed[c.ID] = true
 		}
 	}
-	if v := t.sched.Version(); v > t.indexVersion && v >= version.SealedIndex && v <= version.Current {
-		t.indexVersion = v
-		t.queueLocked(index.PutVersion(v))
-	}
+	t.indexVersionLocked()
 	if len(t.next.entries)+len(t.next.commands) > 0 {
 		chans.Signal(t.queued)
 	}

@@ -3,10 +3,14 @@ package leader
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -42,4 +46,24 @@ func (t *Term) tellStoreVersion() {
 func (t *Term) clusterVersion() (v version.Version) {
 	t.look(func(time.Duration) { v = t.sched.Version() })
 	return v
+}
+
+// indexVersionLocked puts a rise of the cluster's version in the next batch.
+func (t *Term) indexVersionLocked() {
+	if v := t.sched.Version(); v > t.indexVersion && v <= version.Current {
+		t.indexVersion = v
+		t.queueLocked(index.PutVersion(v))
+	}
+}
+
+// admit refuses a node that is older than this build runs beside, and logs that once for each.
+func (t *Term) admit(name string, reported uint32) error {
+	err := version.Admit("node "+name, reported)
+	if err == nil {
+		return nil
+	}
+	if _, logged := t.refused.LoadOrStore(name, true); !logged {
+		slog.Error("refusing a node", "error", err)
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err)
 }

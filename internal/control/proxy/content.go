@@ -118,9 +118,6 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, query url.Values,
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
 		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
-		if s.fallBack(err) {
-			continue
-		}
 		_, past := pastExit(err)
 		if changedNothing(err) || err == nil && int(started.Msg.GetExitCode()) == fileop.ExitCalledOff {
 			n++

@@ -17,7 +17,7 @@ type change struct {
 }
 
 // salts has the state of SHA-256 with which the key of each kind of change begins. Actors store these keys, and any
-// controller may get a repetition, so they never change. They are those that version 4 reaches by hashing a shell command.
+// controller may get a repetition, so they never change.
 var salts = map[change]string{
 	{kind: fileop.MakeDir}:                 "c2hhA2oJ5me7Z66FPG7zcqVP9TpRDlJ/mwVojB+D2atb4M0ZZXhlYyBta2RpciAtcCAiJDEiAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAS",
 	{kind: fileop.Rename}:                  "c2hhA2oJ5me7Z66FPG7zcqVP9TpRDlJ/mwVojB+D2atb4M0ZWyAtZSAiJDEiIF0gfHwgWyAtTCAiJDEiIF0gfHwgZXhpdCA0NDsgZXhlYyBtdiAtZlQgIiQxIiAiJDIiAAAAAAAAAAAAAAA8",

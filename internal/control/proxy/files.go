@@ -34,7 +34,7 @@ type fileCall struct {
 	op      fileop.Op
 	changes bool
 	start   *v1.StartCommandRequest
-	// complaint is its standard error. Only scripts write any, and the program if it cannot start.
+	// complaint is its standard error. The program writes any only if it cannot start.
 	complaint []byte
 	// passed counts the output that has been passed on, and sum is its hash.
 	passed int
@@ -63,20 +63,6 @@ func (f files) call(kind fileop.Kind, req *v1.FileRequest) (*fileCall, error) {
 	return &fileCall{commands: f.commands, op: op, changes: changes, start: start}, nil
 }
 
-// fallBack reports whether a worker has refused the program, as those of version 4 do, and then has the next start be a script's.
-func (s *fileCall) fallBack(err error) bool {
-	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), fileop.Path) || s.scripted() {
-		return false
-	}
-	s.start.Args = scriptArgs(s.op)
-	if !s.changes { // It must not join the program, whose output has another form, if a failover brings that back.
-		s.start.Id, s.start.RequestId = s.start.Id+"-sh", s.start.RequestId+"-sh"
-	}
-	return true
-}
-
-func (s *fileCall) scripted() bool { return s.start.Args[0] != fileop.Path }
-
 // run passes the command's standard output to out, and returns its failure.
 func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 	exit, name := 0, s.start.Name
@@ -89,12 +75,6 @@ func (s *fileCall) run(ctx context.Context, out func([]byte) error) error {
 		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
 	}, func(bool) bool { return s.passed > 0 && s.op.Kind != fileop.List }) // A listing would keep one of its tenant's few places.
-	if s.fallBack(err) {
-		if s.start.Name = name; s.passed > 0 {
-			return connect.NewError(connect.CodeUnavailable, errUndone)
-		}
-		return s.run(ctx, out)
-	}
 	if s.changes && mayHaveServed(s.start.RequestId, err) {
 		return s.outcome(s.savedExit(ctx, name, err, func(*v1.Command) bool { return true }))
 	}
@@ -159,9 +139,6 @@ func (s *fileCall) runOnSaved(ctx context.Context, name string, out func([]byte)
 		}
 		return nil
 	})
-	if s.fallBack(err) {
-		return s.runOnSaved(ctx, name, out)
-	}
 	if err = cmp.Or(err, broken); err == nil && s.passed > 0 {
 		err = errChanged
 	}

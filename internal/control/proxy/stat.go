@@ -54,9 +54,6 @@ func (f files) describe(ctx context.Context, req *v1.FileRequest, kind fileop.Ki
 	if err != nil {
 		return nil, err
 	}
-	if s.scripted() {
-		return parseStats(listing.String(), charge)
-	}
 	return parseListing(listing.Bytes(), charge)
 }
 

@@ -163,21 +163,6 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	if err := svc.term.Warm(ctx); err != nil { // By then the workers have told their clocks.
 		return nil, err
 	}
-	if actor.Outbound.ByName() {
-		if err := checkControls(svc.term, "an outbound rule by host name"); err != nil {
-			return nil, err
-		}
-	}
-	if actor.DurableConnections {
-		if err := checkControls(svc.term, "an actor with durable connections"); err != nil {
-			return nil, err
-		}
-	}
-	if actor.SuspendAtExpiry {
-		if err := checkControls(svc.term, "a suspension at the end of a lifetime"); err != nil {
-			return nil, err
-		}
-	}
 	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.term.Expiry(actor.Lifetime), c.requestID
 	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: c.requestID, Created: time.Now(), FirstNode: c.node}, c.parent)
 	if err != nil {

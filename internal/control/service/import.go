@@ -13,7 +13,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
@@ -111,7 +110,7 @@ func (svc exportService) open(ctx context.Context, file io.Reader) (*export.Read
 		return nil, err
 	}
 	svc.creator.term.Read(func(state leader.State) {
-		if state.Version() < max(reader.Header.Version, version.Named) {
+		if state.Version() < reader.Header.Version {
 			err = rpc.Errorf(connect.CodeFailedPrecondition, "an import needs every node to be of this release: finish the upgrade")
 		}
 	})

@@ -152,7 +152,7 @@ func (svc nodeService) revokeRemoved() {
 			}
 			later = time.After(rest)
 			list := pki.RevocationList{holder: until}
-			svc.exposeStoreKey(list)
+			list.Expose(svc.config.AccessKey)
 			if state == store.Left && svc.config.Revocations.Add(svc.term.Context(), pki.RevokedOthersKey, list) == nil {
 				_, _ = svc.config.Revocations.Edit(svc.term.Context(), removalsKey, func(all pki.RevocationList) bool { // Otherwise it is revoked again.
 					done := all[holder] == until

@@ -12,7 +12,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/placement"
@@ -21,19 +20,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
-
-// checkControls refuses what a node of version 4 would drop.
-func checkControls(t *leader.Term, what string) error { return checkVersion(t, version.Controls, what) }
-
-// checkVersion refuses what the cluster is too old for.
-func checkVersion(t *leader.Term, least version.Version, what string) (err error) {
-	t.Read(func(s leader.State) {
-		if s.Version() < least {
-			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s needs every node to be of this release: finish the upgrade", what)
-		}
-	})
-	return err
-}
 
 // checkFits refuses a limit on memory that is too low for an actor which holds so much, unless it has held that under no higher one.
 func checkFits(what string, held, under, limit int64) error {

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/feed"
 	"github.com/stet-run/stet/internal/control/leader"
@@ -68,7 +66,7 @@ func (svc updateService) Restart(ctx context.Context, req *connect.Request[v1.Re
 // begin makes the wish, unless the head has it from before a loss of the index.
 func (r restart) begin(ctx context.Context, try *request.Attempt, args []string, suspendedIn uint64) error {
 	h, err := r.term.Heads.Get(ctx, r.id)
-	if err = cmp.Or(err, checkControls(r.term, "a restart")); err != nil {
+	if err != nil {
 		return err
 	}
 	if _, granted := h.Wish(r.wish); granted {
@@ -83,10 +81,7 @@ func (r restart) begin(ctx context.Context, try *request.Attempt, args []string,
 	if err := h.CheckCommand(args); err != nil && len(args) > 0 {
 		return rpc.Errorf(connect.CodeFailedPrecondition, "restart %s: %w", h.Spec.Name, err)
 	}
-	if len(args) > 0 && !slices.Equal(args, h.Spec.Args) || (spec.Restart{Args: h.Spec.Args}).Long() {
-		err = checkVersion(r.term, version.Trials, "a restart with another command, or a very long one,") // An older worker would drop the way back.
-	}
-	if err := cmp.Or(err, checkAlive(r.term, r.id)); err != nil {
+	if err := checkAlive(r.term, r.id); err != nil {
 		return err
 	}
 	return r.term.Request(ctx, r.id, func(tx leader.Tx, v placement.View) (*placement.Request, error) {
@@ -154,8 +149,6 @@ func (r restart) judge(ctx context.Context, v placement.View, h heads.Head) erro
 		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: it is as it was before", name, why)
 	case granted && v.BadCommand:
 		return rpc.Errorf(connect.CodeInvalidArgument, "restart %s: %s: roll it back", name, v.LastError)
-	case !granted && failure.Error == "" && checkVersion(r.term, version.Trials, "") != nil:
-		return rpc.Errorf(connect.CodeAborted, "the leader changed during an upgrade, and cannot tell whether %s was restarted: see its events", name)
 	case granted:
 		return rpc.Errorf(connect.CodeFailedPrecondition, "%s was suspended before its new program had started: resume it", name)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/store"
 )
@@ -101,19 +100,10 @@ func (svc nodeService) revoke(ctx context.Context, role pki.Role, name string) e
 	key, list := pki.Revocation(role, name)
 	nextSecond := time.Now().Truncate(time.Second).Add(time.Second)
 	if role == pki.Store {
-		svc.exposeStoreKey(list)
+		list.Expose(svc.config.AccessKey) // The key that the node has held is no proof any more.
 	}
 	if err := svc.config.Revocations.Add(ctx, key, list); err != nil {
 		return fmt.Errorf("revoke the credentials of %s: %w", name, err)
 	}
 	return timers.Sleep(ctx, min(time.Until(nextSecond), time.Second))
-}
-
-// exposeStoreKey adds to the revocation of a store node that the key which it has held is no proof any more.
-func (svc nodeService) exposeStoreKey(list pki.RevocationList) {
-	svc.term.Read(func(s leader.State) {
-		if s.Version() >= 5 { // Earlier nodes show the store no certificate.
-			list.Expose(svc.config.AccessKey)
-		}
-	})
 }

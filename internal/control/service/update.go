@@ -82,7 +82,6 @@ func (svc updateService) prepareResize(ctx context.Context, u *update) error {
 	v, _ := svc.term.Actor(u.id)
 	quotas, err := svc.checkpoints.quotas.all(ctx)
 	u.quota = quotas[cmp.Or(spec.Tenant(v.Spec.Name), spec.DefaultTenant)]
-	err = cmp.Or(err, checkControls(svc.term, "a change of limits"))
 	if wanted := u.req.MemoryBytes; err != nil || wanted < spec.MinMemory || wanted >= v.Spec.Memory {
 		return err
 	}

@@ -7,5 +7,5 @@ const (
 	NodePath = TargetsPath + "/{node}"
 )
 
-// TermHeader names the leader's term as an announcing controller's own etcd has it. Version 5 sends none.
+// TermHeader names the leader's term as an announcing controller's own etcd has it.
 const TermHeader = "Stet-Term"

@@ -43,7 +43,6 @@ const SavedAnswer = "Stet-Recall"
 const Tenant = "Stet-Tenant"
 
 // Build names the header that tells it as which build. The leader then enters that itself, and takes only the image's ID from the answer.
-// A leader of version 4 sends none.
 const Build = "Stet-Build"
 
 // Image describes a stored image.

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
@@ -32,7 +31,6 @@ type Tracker struct {
 	LeaveOut []int
 
 	sb         *sandbox.Sandbox
-	version    *version.Cluster
 	patience   patience
 	mountIDs   mountIDWait
 	watchLists watchLists
@@ -55,10 +53,10 @@ func Warm() {
 // Network returns the tracker of the sockets.
 func (t *Tracker) Network() *sockets.Tracker { return &t.network }
 
-// NewTracker returns a tracker for the actor in sb. A nil cluster stays at the oldest version.
-func NewTracker(sb *sandbox.Sandbox, cluster *version.Cluster) *Tracker {
+// NewTracker returns a tracker for the actor in sb.
+func NewTracker(sb *sandbox.Sandbox) *Tracker {
 	Warm()
-	return &Tracker{sb: sb, version: cluster}
+	return &Tracker{sb: sb}
 }
 
 // HoldForks keeps this process from forking until release is called, which may be done

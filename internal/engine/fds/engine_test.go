@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fds"
@@ -79,17 +78,6 @@ func TestKinds(t *testing.T) {
 				out.Expect("ok\n")
 			})
 		}
-	}
-}
-
-func TestNoHandleIsSavedWhileANodeCouldNotRestoreIt(t *testing.T) {
-	t.Parallel()
-	a, _ := start(t, enginetest.CompileC(t, "testdata/files.c"), "handles")
-	a.Cut()
-	a.Version = version.Oldest
-	a.Failover()
-	if _, err := a.TryCut(engine.CutOptions{}, false); err == nil || !strings.Contains(err.Error(), "a file without a path") {
-		t.Errorf("the cut gave %v", err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
@@ -20,16 +19,13 @@ type Handle struct {
 	Mode, UID, GID uint32 `cbor:",omitempty"`
 }
 
-// handlesSince is the first version that restores a [Handle].
-const handlesSince version.Version = 5
-
 // describePath describes a descriptor that was opened with O_PATH.
 func (c *capture) describePath(d *description, fd int, st *unix.Stat_t) error {
 	link, err := c.files.Readlink(fd)
 	if err != nil {
 		return err
 	}
-	if (strings.HasPrefix(link.Text, "pipe:") || strings.HasPrefix(link.Text, "socket:")) && c.version != nil && c.version.Load() >= handlesSince {
+	if strings.HasPrefix(link.Text, "pipe:") || strings.HasPrefix(link.Text, "socket:") {
 		d.Kind, d.Node = KindHandle, timesOf(st)
 		d.Handle = &Handle{Mode: st.Mode, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}
 		return nil

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
@@ -20,12 +19,9 @@ import (
 // The kernel mounts no deleted name, and other packages open files by their paths.
 // So a restore lends each deleted file a name, until [Restorer.DeleteNames].
 
-// DeletedSince is the first version that restores [State.Deleted]. For earlier ones such a file is copied into memory.
-const DeletedSince version.Version = 6
-
 // keepOnVolume gives s a lent source path, and reports true, if its root is a regular file of the volume.
 func (t *Table) keepOnVolume(s *sighting) bool {
-	if t.version < DeletedSince || t.device(s.super) != t.sb.Devices().Root || t.typeOf(s.root) != unix.S_IFREG {
+	if t.device(s.super) != t.sb.Devices().Root || t.typeOf(s.root) != unix.S_IFREG {
 		return false
 	}
 	address := t.entry(s.root).inode

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/obstacle"
@@ -19,11 +18,10 @@ import (
 
 // A Table collects the mounts of one cut. Goroutines may share it. A nil Table has none.
 type Table struct {
-	sb      *sandbox.Sandbox
-	survey  *nest.Survey
-	init    *tracee.Process
-	version version.Version
-	plain   sync.Map // Has the address of each vfsmount that is known to be none of this package's.
+	sb     *sandbox.Sandbox
+	survey *nest.Survey
+	init   *tracee.Process
+	plain  sync.Map // Has the address of each vfsmount that is known to be none of this package's.
 
 	mu sync.Mutex
 	reader
@@ -54,10 +52,10 @@ type sighting struct {
 	system *system
 }
 
-// NewTable returns an empty table for the stopped tree of a survey, in a cluster of version v.
-func NewTable(sb *sandbox.Sandbox, survey *nest.Survey, init *tracee.Process, v version.Version) *Table {
+// NewTable returns an empty table for the stopped tree of a survey.
+func NewTable(sb *sandbox.Sandbox, survey *nest.Survey, init *tracee.Process) *Table {
 	return &Table{
-		sb: sb, survey: survey, init: init, version: v, reader: newReader(),
+		sb: sb, survey: survey, init: init, reader: newReader(),
 		seen: map[uint64]*sighting{}, systems: map[uint64]*system{}, tops: map[*sighting]int{}, uncovered: map[*sighting]int{},
 	}
 }

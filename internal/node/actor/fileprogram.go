@@ -1,12 +1,13 @@
 package actor
 
 import (
+"connectrpc.com/connect"
+"github.com/stet-run/stet/internal/base/rpc"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/host/fileop"
@@ -36,17 +37,17 @@ func (h *Host) openFileProgram() (_ fileop.Executable, err error) {
 		return h.hostFiles.Lend(h.ctx, path, content)
 	})
 	if err != nil {
-		slog.Warn("cannot keep the program for file calls, so they need a shell in the actor", "err", err)
+		slog.Warn("cannot keep the program for file calls, so they fail on this host", "err", err)
 		return nil, err
 	}
 	return p.executable, nil
 }
 
-// asFileCall has cmd run that program. If the host has none, it refuses as a worker of version 4 does, and is then sent a script.
+// asFileCall has cmd run that program.
 func (h *Host) asFileCall(cmd *engine.Command) error {
 	executable, err := h.openFileProgram()
 	if err != nil {
-		return &engine.ExecError{Op: "run", Path: fileop.Path, Err: unix.ENOENT}
+		return fmt.Errorf("the actor's host cannot keep the program for file calls: %w", err)
 	}
 	cmd.Files, cmd.Urgent, cmd.OtherDirs = executable, true, nil // A relative path must not come to mean another file.
 	cmd.Args, cmd.Env = executable.Command(cmd.Args, cmd.Env)

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -41,9 +40,6 @@ func (h *Host) putHostFiles(ctx context.Context, files map[string]int64) error {
 // saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store, and so goes on in the background. The files that are
 // not yet saved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
 func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostFile) error {
-	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.OfferedHostFiles {
-		return in.saveHostFiles(ctx, files)
-	}
 	if len(in.unsavedHostFiles(files)) == 0 || in.spool.savingFiles.Swap(true) {
 		return nil
 	}

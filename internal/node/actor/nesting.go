@@ -2,10 +2,9 @@ package actor
 
 import "github.com/stet-run/stet/internal/engine"
 
-// Features returns what this host offers to its actors. During an upgrade that does not include sandboxes:
-// older workers could not take over an actor that has one, and older controllers take an actor to need all that its host offers.
+// Features returns what this host offers to its actors.
 func (h *Host) Features() engine.Features {
-	if v := h.config.Version; h.config.DenySandboxes || v == nil || v.Load() < engine.NestingSince {
+	if h.config.DenySandboxes {
 		return engine.WithoutNesting(engine.LocalCPU())
 	}
 	return engine.LocalCPU()

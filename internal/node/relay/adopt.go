@@ -81,11 +81,11 @@ func (s *Set) adoptAt(ctx context.Context, address string) error {
 		if claims == nil {
 			return nil, nil
 		}
-		var verdicts map[string]tunnel.Verdict // It lacks the streams that were judged before, or have been forgotten. Version 5 sends none.
+		var verdicts map[string]tunnel.Verdict // It lacks the streams that were judged before, or have been forgotten.
 		status, err := tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}.Ask(ctx, s.node.egress.transport, tunnel.AdoptPattern, claims, &verdicts)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", tunnel.ErrNoHost, err)
-		} else if status != http.StatusOK { // One of an earlier release says 404.
+		} else if status != http.StatusOK {
 			return nil, tunnel.ErrReset
 		}
 		s.heed(verdicts)

@@ -61,14 +61,6 @@ func (l *egressList) candidates() []string {
 // has reports whether the worker's settings still name the node at an address.
 func (l *egressList) has(address string) bool { return slices.Contains(l.resolve(), address) }
 
-// anchors reports whether a node keeps streams through a failover. One of version 4 does not, and the cluster's version leaves it out.
-func (l *egressList) anchors(ctx context.Context, node tunnel.Instance) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	status, err := node.Post(ctx, l.transport, tunnel.ForgetPattern, nil)
-	return status != http.StatusNotFound, err
-}
-
 // resolve lists each node behind a name by itself, so that one which stops does not hide its successor.
 func (l *egressList) resolve() (all []string) {
 	l.lookup.Lock()

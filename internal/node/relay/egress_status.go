@@ -61,7 +61,7 @@ func (e *egress) announce(controllers *rpc.Controllers) {
 		_, err := control.Announce(ctx, connect.NewRequest(self))
 		if pause = time.Second; connect.CodeOf(err) == connect.CodeUnavailable {
 			pause = 200 * time.Millisecond
-		} else if err != nil { // A controller of an earlier release refuses.
+		} else if err != nil {
 			controllers.Rotate()
 		}
 		cancel()

@@ -41,15 +41,6 @@ func (n *Node) intercepted(a *network.Attempt) {
 		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant}
 		var transport net.Conn
 		err := s.adoptAt(ctx, address) // The call would reset what has yet to be claimed.
-		if s.hold == HoldAll && (err == nil || errors.Is(err, tunnel.ErrReset)) {
-			var anchors bool
-			if anchors, err = n.egress.anchors(ctx, egress); !anchors {
-				s.oldEgress.Store(&address)
-				cancel()
-				continue
-			}
-			s.oldEgress.Store(nil)
-		}
 		if err == nil || errors.Is(err, tunnel.ErrReset) {
 			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
 		}
@@ -71,9 +62,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 
 // Hindrance returns what keeps durable connections from being made or saved, or "".
 func (s *Set) Hindrance() string {
-	if address := s.oldEgress.Load(); address != nil {
-		return "its durable connections wait for an egress node that can keep them: upgrade the one at " + *address
-	} else if why := s.unsaved.Load(); why != nil {
+	if why := s.unsaved.Load(); why != nil {
 		return *why
 	}
 	return ""

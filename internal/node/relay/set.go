@@ -64,8 +64,6 @@ type Set struct {
 	following          sync.Once
 	// asking says that a commit is being taken for an anchor.
 	asking atomic.Bool
-	// oldEgress, unless nil, is the address of an egress node whose release has kept the last durable connection from being made.
-	oldEgress atomic.Pointer[string]
 	// unsaved, unless nil, names a durable connection that the last cut has had to leave out.
 	unsaved atomic.Pointer[string]
 	// handshakes has a channel that is closed once a connection is completed, by the addresses of the actor's socket.

@@ -28,7 +28,7 @@ func (w *worker) closeNodes() error {
 	for rest := time.Duration(0); network != nil && timers.Sleep(w.ctx, rest) == nil; rest = every {
 		ctx, cancel := context.WithTimeout(w.ctx, 4*every)
 		res, err := leader.ListAddresses(ctx, connect.NewRequest(&v1.ListAddressesRequest{Digest: digest}))
-		if cancel(); err != nil || bytes.Equal(res.Msg.Digest, digest) { // A leader of an earlier release refuses.
+		if cancel(); err != nil || bytes.Equal(res.Msg.Digest, digest) {
 			continue
 		}
 		var addrs []netip.Addr

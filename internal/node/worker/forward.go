@@ -14,7 +14,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -36,9 +35,6 @@ func (w *worker) openRelay() (err error) {
 		return w.repo.Heads.Ended(ctx, id, epoch)
 	}
 	config.Gateways = func(ctx context.Context) ([]string, bool, error) {
-		if w.cluster.Load() == version.Oldest { // A controller of an earlier release passes no gateway's word on.
-			return nil, false, errors.ErrUnsupported
-		}
 		res, err := stetv1connect.NewGatewayServiceClient(w.controllers, rpc.ControllersURL).ListGateways(ctx, connect.NewRequest(&v1.ListGatewaysRequest{}))
 		if err != nil {
 			return nil, false, err
@@ -46,9 +42,6 @@ func (w *worker) openRelay() (err error) {
 		return res.Msg.Prefixes, res.Msg.Missing, nil
 	}
 	config.Receipt = func(id string, epoch uint64) string {
-		if w.cluster.Load() < version.Receipts {
-			return ""
-		}
 		return format.ReceiptKey(w.Name, id, epoch)
 	}
 	config.PutReceipt = func(ctx context.Context, key string, r heads.Receipt) error {

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/node/actor"
 )
@@ -42,12 +40,10 @@ type sign struct {
 
 // An idleness measures for how long nothing has happened. The zero value is ready.
 type idleness struct {
-	mu    sync.Mutex
-	since time.Time
-	first sign
-	// wakeable says that the leader can wake the actor for a timer.
-	wakeable atomic.Bool
-	timers   serverTimers
+	mu     sync.Mutex
+	since  time.Time
+	first  sign
+	timers serverTimers
 	// asked is the time to wake that the leader was last told, or zero for none. Mu guards it.
 	asked time.Time
 }
@@ -89,9 +85,9 @@ func (r *running) look() (wake time.Duration, idle bool) {
 		slog.Warn("cannot tell whether an actor is idle", "actor", r.ID(), "error", err)
 	}
 	after := r.Spec().IdleAfter
-	working := activity.HasJob && (activity.NextJob < leastNap(after) || !r.idleness.wakeable.Load())
+	working := activity.HasJob && activity.NextJob < leastNap(after)
 	now, s := time.Now(), sign{activity, r.writes.Load(), r.inUse()}
-	if err == nil && r.idleness.wakeable.Load() {
+	if err == nil {
 		next, pending := r.idleness.timers.next(now, s, after)
 		if activity.HasJob && (!pending || activity.NextJob < next) {
 			next, pending = activity.NextJob, true
@@ -115,7 +111,6 @@ func (w *worker) doze(r *running) {
 	after := r.Spec().IdleAfter
 	r.idleness.timers.begin(time.Now(), r.Spec().WakeAt.Sub(wallclock.Now()), r.Spec())
 	for wait := time.Duration(0); after > 0 && timers.Sleep(r.ctx, wait) == nil; {
-		r.idleness.wakeable.Store(w.cluster.Load() >= version.Controls)
 		wake, idle := r.look()
 		if wait = after / idleLooks; idle {
 			r.idleness.ask(time.Now(), wake)

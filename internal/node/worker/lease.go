@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -20,7 +21,6 @@ import (
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/control/lease"
-	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -91,6 +91,9 @@ func (w *worker) holdLease(ctx context.Context) error {
 			if v.verdict == lease.Superseded {
 				w.forAll(w.lives.kill)
 				return fmt.Errorf("another worker has taken the name %s: give each worker its own", w.Name)
+			}
+			if errors.Is(v.err, version.ErrTooOld) {
+				return v.err
 			}
 			if v.err != nil && !failing[v.attempt.Way] {
 				slog.Warn("cannot renew the lease", "way", v.attempt.Way, "error", v.err)
@@ -244,7 +247,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise, Zone: w.Zone,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
-		Leaving: w.leaving.Load(), Level: wire.Level, Version: uint32(version.Current), ClusterVersion: uint32(w.cluster.Load()), ClockMs: time.Now().UnixMilli(),
+		Leaving: w.leaving.Load(), Version: uint32(version.Current), ClusterVersion: w.cluster.Heard(), ClockMs: time.Now().UnixMilli(),
 	}
 	req.Restarting = w.ctx.Err() != nil || w.recovering.Err() == nil
 	req.Pulse = w.receipt.last()
@@ -275,6 +278,9 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
+	if err := version.Admit("the cluster", res.Msg.ClusterVersion); err != nil {
+		return lease.Failed, err
+	}
 	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(req.Cordon, res.Msg.Cordon) })
 	if kept := req.Report.GetKept(); res.Msg.Keeps && len(kept) > 0 {
 		w.lives.vouched(a, kept)
@@ -288,7 +294,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {
-		if w.known, w.takesChanges = res.Msg.ReportVersion, res.Msg.TakesChanges; w.known == 0 {
+		if w.known = res.Msg.ReportVersion; w.known == 0 {
 			w.hurry() // The leader is new.
 		}
 	}

@@ -90,7 +90,7 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) (accepts
 	return res.Msg.Accepts, nil
 }
 
-// watchRebuild counts the progress of a worker's rebuild as that of ctx. An older release tells of none.
+// watchRebuild counts the progress of a worker's rebuild as that of ctx.
 func (p peers) watchRebuild(ctx context.Context, address, id string) {
 	for timers.Sleep(ctx, rebuildPoll) == nil {
 		if res, err := p.at(address).Advancing(ctx, connect.NewRequest(&v1.AdvancingRequest{Id: id})); err == nil && res.Msg.Advancing {

@@ -94,7 +94,7 @@ func (w *worker) reportLocked() *v1.Report {
 	w.calm.note(state)
 	w.version = w.changes.Note(w.version, state.Running, func(e life.Epoch) entry { return entry{e.Epoch, w.lives.built[e.ID].usage.load} })
 	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon, Kept: state.Kept}
-	if changed, gone, ok := w.changes.Since(w.known, state.Running); ok && w.takesChanges && len(state.Kept) == 0 {
+	if changed, gone, ok := w.changes.Since(w.known, state.Running); ok && len(state.Kept) == 0 {
 		state.Running, report.Gone, report.Since = changed, gone, w.known
 	}
 	for _, s := range state.Stuck {

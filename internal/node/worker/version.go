@@ -21,16 +21,15 @@ func recallVersion(path string) *version.Cluster {
 func (w *worker) hearVersion(told uint32) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if version.Of(told) <= w.cluster.Load() {
+	if told <= w.cluster.Heard() {
 		return
 	}
-	w.cluster.Raise(version.Of(told))
-	w.version++ // The features depend on it, and go only with a report.
+	w.cluster.Raise(version.Version(told))
 	if w.versionFile == "" {
 		return
 	}
 	go func() { // No renewal may wait for the disk.
-		if err := statefile.Keep(w.versionFile, w.cluster.Load()); err != nil {
+		if err := statefile.Keep(w.versionFile, w.cluster.Heard()); err != nil {
 			slog.Warn("cannot note the cluster's version", "error", err)
 		}
 	}()

@@ -137,10 +137,8 @@ type worker struct {
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
-	// takesChanges says that the leader needs only the changes since then.
-	takesChanges bool
-	changes      life.Changelog[entry]
-	calm         calm
+	changes        life.Changelog[entry]
+	calm           calm
 }
 
 // Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,

@@ -44,12 +44,8 @@ type Header struct {
 	Image images.Image `json:"image,omitzero"`
 }
 
-// encode leaves out the hints that h.Version lacks, as a reader refuses any field that it does not know.
 func (h Header) encode() ([]byte, error) {
 	h.Spec.Quiet, h.Spec.Punctual = 0, nil // An import is woken for no timer.
-	if h.Version < version.ExportHints {
-		h.Footprint.Files, h.Template = 0, false
-	}
 	return json.Marshal(h)
 }
 
@@ -65,7 +61,7 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.V
 		return err
 	}
 	header := Header{
-		Version: max(v, version.Named), Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
+		Version: v, Spec: h.Spec, FirstName: spec.Bare(cmp.Or(h.FirstName, h.Spec.Name)),
 		Generation: k.Generation, CutAt: g.Manifest.CutAt, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, Afresh: k.Afresh, Template: k.Template,
 	}
 	header.Spec.Args = h.CommandOf(k.Generation)
@@ -149,7 +145,7 @@ func (w writer) pages(ctx context.Context, g *packstore.Generation) error {
 		return err
 	}
 	index := g.Index.WithFrames(func(f *format.Frame) *format.Frame { return listed[f.Ref] })
-	return w.encoded(format.EncodeRecord(index.Columns(version.Current)))
+	return w.encoded(format.EncodeRecord(index.Columns()))
 }
 
 // A partWriter makes a record of each write.

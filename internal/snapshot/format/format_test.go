@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 func FuzzLayer(f *testing.F) {
@@ -16,7 +15,7 @@ func FuzzLayer(f *testing.F) {
 	seed, _ := encoding.Marshal(Index{
 		"m": {{Range: page.Range{Start: 3 * page.Size, End: 67 * page.Size}, Frame: stored}},
 		"n": {{Range: page.Range{End: 2 * page.Size}, Frame: Zeros}},
-	}.Columns(version.Current))
+	}.Columns())
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var stored StoredLayer
@@ -68,7 +67,7 @@ func FuzzPatch(f *testing.F) {
 func TestALayerIsRefusedForWhatItsFramesName(t *testing.T) {
 	for want, frame := range map[string]Frame{"has codec 9": {Codec: 9}, "encrypted with key 2a": {Codec: Raw, Ref: Ref{KeyID: 42}}} {
 		frame.Ref, frame.Pages = Ref{Key: "pack", Length: page.Size + 16, KeyID: frame.KeyID}, 1
-		record, _ := EncodeRecord(Index{"m": {{Range: page.Range{End: page.Size}, Frame: &frame}}}.Columns(version.Current))
+		record, _ := EncodeRecord(Index{"m": {{Range: page.Range{End: page.Size}, Frame: &frame}}}.Columns())
 		var stored StoredLayer
 		if err := DecodeRecord(record, &stored); err != nil {
 			t.Fatal(err)

@@ -15,7 +15,7 @@ import (
 type Codec uint8
 
 const (
-	// Unnamed is that of a frame from before [version.Named], whose length and first byte tell its codec.
+	// Unnamed is that of a frame from before format 5, whose length and first byte tell its codec.
 	Unnamed Codec = iota
 	// Raw is pages as they are.
 	Raw

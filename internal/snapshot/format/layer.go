@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 // A Layer is one stored part of an index.
@@ -33,7 +32,7 @@ type StoredLayer struct {
 	Packs []string `json:"packs"`
 	// Frames has five numbers for each: pack, offset, length, pages and checksum.
 	Frames []uint64 `json:"frames"`
-	// Codecs and Keys have one for each frame, from [version.Named] on. Either is left out if all of it is zero.
+	// Codecs and Keys have one for each frame, from format 5 on. Either is left out if all of it is zero.
 	Codecs []Codec `json:"codecs,omitempty"`
 	Keys   []KeyID `json:"keys,omitempty"`
 	// Spaces has four numbers for each extent: the pages since the last one, its own
@@ -41,8 +40,8 @@ type StoredLayer struct {
 	Spaces map[string][]uint64 `json:"spaces"`
 }
 
-// Columns returns x as a cluster of that version stores it.
-func (x Index) Columns(v version.Version) StoredLayer {
+// Columns returns x as it is stored.
+func (x Index) Columns() StoredLayer {
 	l := StoredLayer{Spaces: make(map[string][]uint64, len(x))}
 	packs := map[string]uint64{}
 	frames := map[*Frame]uint64{Absent: 0, Zeros: 1}
@@ -64,9 +63,6 @@ func (x Index) Columns(v version.Version) StoredLayer {
 			end = e.End
 		}
 		l.Spaces[name] = row
-	}
-	if v < version.Named {
-		l.Codecs = nil
 	}
 	l.Codecs, l.Keys = unlessZero(l.Codecs), unlessZero(l.Keys)
 	return l

@@ -84,7 +84,7 @@ type Manifest struct {
 	Needs      json.RawMessage `json:"needs"`
 	Footprint  Footprint       `json:"footprint,omitempty"`
 	State      Ref             `json:"state"`
-	// StateBase, if not zero, is an earlier generation's whole state, and State is a [Delta] against that. It needs [version.Named].
+	// StateBase, if not zero, is an earlier generation's whole state, and State is a [Delta] against that.
 	StateBase Ref `json:"state_base,omitzero"`
 	// Layers are the index, bottom first.
 	Layers []Ref `json:"layers"`

@@ -122,10 +122,7 @@ func (t *Table) SwapWith(ctx context.Context, cur Tagged, c blob.Commit, stalled
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version = version.Head.Stamp(next.Spec.Needs())
-		if next.Encrypted() { // An earlier release would drop its keys.
-			next.Version = max(next.Version, version.Head.Stamp(version.Encrypted))
-		}
+		next.Version = version.Head.Stamp(version.Oldest)
 		next.stamp()
 		next.dropCommands()
 		err := next.encryptSpec()

@@ -85,7 +85,7 @@ type Command struct {
 	// Guard, if set, fails the command once a recovery has changed its key.
 	Guard *Guard `cbor:"15,keyasint,omitempty"`
 
-	// Then has a [Commit] remove Drop after its swap, and only if that is made. Guard then fails nothing else. It needs [version.Named].
+	// Then has a [Commit] remove Drop after its swap, and only if that is made. Guard then fails nothing else.
 	Then bool `cbor:"18,keyasint,omitempty"`
 	// Stripe goes with an extent that is [Coded]. Unstored has the indexes of the shards that their holders lack.
 	Stripe   *Stripe   `cbor:"20,keyasint,omitempty"`

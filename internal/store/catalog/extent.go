@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/record"
 )
 
@@ -12,7 +11,7 @@ import (
 type Layout uint8
 
 const (
-	// Unnamed is [Copies] in an extent from before [version.Named]. It is stored as that version's nodes read it.
+	// Unnamed is [Copies] in an extent from before format 5. It is stored again as it was read.
 	Unnamed Layout = iota
 	// Copies is one whole blob on each of the group's nodes.
 	Copies
@@ -20,14 +19,6 @@ const (
 	Coded
 	layouts
 )
-
-// CopiesIn returns how a store of that version names [Copies].
-func CopiesIn(v version.Version) Layout {
-	if v < version.Named {
-		return Unnamed
-	}
-	return Copies
-}
 
 // ErrUnknownLayout refuses an extent that a newer build has written.
 var ErrUnknownLayout = errors.New("this build cannot read it: upgrade stet")

@@ -9,12 +9,12 @@ import (
 	"github.com/stet-run/stet/internal/store/record"
 )
 
-func TestAnExtentIsStoredAsItsVersionReadsIt(t *testing.T) {
-	for v, want := range map[version.Version]string{4: "828301020304", 5: "83830102030401"} {
-		e := Extent{Blob: Ticket{Node: 1, Run: 2, N: 3}, Size: 4, Layout: CopiesIn(v)}
+func TestAnExtentIsStoredWithItsLayoutOrAsFormat4HadIt(t *testing.T) {
+	for layout, want := range map[Layout]string{Unnamed: "828301020304", Copies: "83830102030401"} {
+		e := Extent{Blob: Ticket{Node: 1, Run: 2, N: 3}, Size: 4, Layout: layout}
 		stored, back := record.Encode(e), Extent{Layout: layouts}
 		if err := record.Decode(stored, &back); hex.EncodeToString(stored) != want || err != nil || back != e {
-			t.Errorf("version %d stores %x, which comes back as %+v: %v", v, stored, back, err)
+			t.Errorf("layout %d is stored as %x, which comes back as %+v: %v", layout, stored, back, err)
 		}
 	}
 }

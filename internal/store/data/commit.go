@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -26,7 +25,7 @@ func (svc *Service) Land(ctx context.Context, c catalog.Command, pack []byte) er
 		}
 		staged := c
 		group, err := svc.groupOfAll(c)
-		if c.Then && (errors.Is(err, errSeveralGroups) || err == nil && svc.view.Roster().Format() < version.Named) {
+		if c.Then && errors.Is(err, errSeveralGroups) {
 			return svc.landThenDrop(ctx, c, pack)
 		} else if errors.Is(err, errSeveralGroups) && svc.view.Roster().Splits > 0 {
 			return svc.landInTurn(ctx, c, pack)

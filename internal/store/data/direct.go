@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
@@ -19,8 +18,6 @@ func (svc *Service) Plan(key string, size, leave int64) (p catalog.Plan, _ error
 	group, err := svc.groupOfAll(catalog.Command{Key: key})
 	if err != nil {
 		return p, err
-	} else if svc.view.Roster().Format() < version.Named {
-		return p, fmt.Errorf("%w: some of its nodes are too old for direct uploads", catalog.ErrUnavailable)
 	}
 	if p, err = svc.shards.Plan(group, key, size); err != nil || leave <= 0 {
 		return p, err

@@ -222,7 +222,7 @@ func (svc *Service) stageBlobs(ctx context.Context, group int, put *catalog.Comm
 	// A full store takes a head that is beyond maxSwap too, or nothing could be done to make it smaller.
 	terms := replicator.Terms{Spare: svc.mustSpare(group, leave), Swap: put.Op == catalog.Put && put.Condition.ETag != "" && size <= replicator.MaxBlob}
 	for o.Size = size; size > 0; size -= replicator.MaxBlob {
-		e := catalog.Extent{Blob: svc.tickets.reserve(group, 1), Size: min(size, replicator.MaxBlob), Layout: catalog.CopiesIn(svc.view.Roster().Format())}
+		e := catalog.Extent{Blob: svc.tickets.reserve(group, 1), Size: min(size, replicator.MaxBlob), Layout: catalog.Copies}
 		holders, err := svc.keeper.Write(ctx, group, e, body, terms)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {

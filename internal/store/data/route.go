@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/groups"
@@ -175,7 +174,7 @@ func (svc *Service) WithHints(s3 http.Handler) http.Handler {
 			w.Header().Set(blob.GroupsHeader, seats)
 			w.Header().Set(blob.StreamsHeader, "1")
 		}
-		if svc.view.Serving() && svc.view.Roster().Format() >= version.Named {
+		if svc.view.Serving() {
 			w.Header().Set(blob.NodeHeader, strconv.FormatUint(uint64(svc.local.Self.ID), 16))
 		}
 		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))

@@ -199,7 +199,7 @@ func (h *Host) send(group int, m *raftpb.Message) {
 
 // Step hands over a message from another node.
 func (h *Host) Step(group int, m *raftpb.Message) {
-	// A snapshot counts only through Install. A node of version 4 may send one here before it has had an answer, and then sends it again.
+	// A snapshot counts only through Install.
 	if m.GetType() == raftpb.MsgSnap {
 		return
 	}

@@ -30,9 +30,8 @@ type holding struct {
 type exchange struct {
 	Version uint64
 	Roster  *roster.Roster
-	// Brief asks for Replicas, by group, in place of Holdings, which has a place for every group. A node of version 4 knows only those.
-	Brief    bool `cbor:",omitempty"`
-	Holdings []holding
+	// Brief is set in each ping, or a node of version 6 would answer without Replicas.
+	Brief    bool            `cbor:",omitempty"`
 	Replicas map[int]holding `cbor:",omitempty"`
 	// Unsplit has those of the node's groups that are not yet one of Groups, and whether each is lending.
 	Unsplit map[int]bool `cbor:",omitempty"`
@@ -92,12 +91,6 @@ func (v *View) ServePing(_ context.Context, ping exchange) (exchange, error) {
 	if r.Version > ping.Version {
 		p.Roster = r
 	}
-	if !ping.Brief {
-		for g := range r.Placement {
-			p.Holdings = append(p.Holdings, v.holding(g))
-		}
-		return p, nil
-	}
 	own := v.local.Host.Groups()
 	p.Replicas, p.Unsplit, p.Groups, p.News = make(map[int]holding, len(own)), v.unsplit(r, own), len(r.Placement), v.gossip.news()
 	for _, g := range own {
@@ -120,10 +113,6 @@ func (v *View) Ping(ctx context.Context, to roster.NodeID) {
 	if v.local.Mesh.Call(ctx, to, PingPath, ping, nil, &p) != nil {
 		v.claimAddress(ctx, r, to)
 		return // the mesh keeps track of who answers
-	}
-	if p.Holdings != nil {
-		p.Replicas = maps.Collect(slices.All(p.Holdings))
-		maps.DeleteFunc(p.Replicas, func(_ int, h holding) bool { return h.Replica == 0 })
 	}
 	v.gossip.note(to, hearing{exchange{Groups: p.Groups, Replicas: p.Replicas, Unsplit: p.Unsplit, Independent: p.Independent, Fill: p.Fill, Stall: p.Stall}, asked})
 	chans.Signal(v.heard)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/groups"
@@ -62,7 +63,7 @@ func BeginRun(db *pebble.DB, name string) (Self, error) {
 		return me, fmt.Errorf("it belongs to node %s", me.Name)
 	}
 	// The clock keeps a disk that was copied back from repeating a run.
-	me.Format, me.Run = max(me.Format, version.Disk.Stamp(version.Oldest)), max(me.Run+1, uint64(time.Now().UnixMicro()))
+	me.Run = max(me.Run+1, uint64(time.Now().UnixMicro()))
 	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
 }
 
@@ -80,4 +81,29 @@ func (v *View) saveRoster(batch *pebble.Batch, r *roster.Roster) error {
 		return err
 	}
 	return batch.Commit(pebble.Sync)
+}
+
+// LeaveOldVersion gives the disk this build's stamp if the store was last at a version below [version.Oldest].
+// It fails, and leaves the stamp alone, if a member of such a version still runs: that member could not read what this node writes.
+func (v *View) LeaveOldVersion() error {
+	r := v.Roster()
+	if version.Version(r.Level) >= version.Oldest {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(v.local.Ctx, 2*time.Second)
+	defer cancel()
+	var asking errgroup.Group
+	for _, m := range r.Members {
+		asking.Go(func() error {
+			var h hello
+			if v.local.Client.Call(ctx, v.AsCalled(m).Addr, HelloPath, greeting{}, &h) != nil {
+				return nil // A member that is down is shunned when it comes back.
+			}
+			return version.Admit("store node "+m.Name, h.Member.Level)
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return v.saveRoster(v.local.DB.NewBatch(), r)
 }

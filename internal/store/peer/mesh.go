@@ -208,9 +208,9 @@ func (m *Mesh) alone(_ *link, req *http.Request) (*http.Response, error) {
 	return m.cfg.Client.roundTrip(req)
 }
 
-// shared uses a channel, once all nodes know those. A farewell comes after their end.
+// shared uses a channel. A farewell comes after their end.
 func (m *Mesh) shared(l *link, req *http.Request) (*http.Response, error) {
-	if m.cfg.Version() < version.Named || l.ctx.Err() != nil {
+	if l.ctx.Err() != nil {
 		return m.alone(l, req)
 	} else if req.Context().Value(pingKey{}) != nil {
 		return m.roundTrip(l, &l.pings, req)
@@ -291,11 +291,11 @@ func FromMember(r *http.Request) bool {
 func (m *Mesh) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from, err := callerOf(r)
-		level, _ := strconv.ParseUint(r.Header.Get(levelHeader), 10, 32) // The first releases name none, and know no commits.
+		level, _ := strconv.ParseUint(r.Header.Get(levelHeader), 10, 32) // The first releases name none.
 		switch {
 		case err != nil || from.store != m.cfg.Store || from.to != m.cfg.Node:
 			Refuse(w, "another node has this address", http.StatusMisdirectedRequest)
-		case level == 0 || version.Of(uint32(level)) < m.cfg.Version():
+		case version.Version(level) < m.cfg.Version():
 			Refuse(w, "the store has been upgraded: upgrade this node too", http.StatusUpgradeRequired)
 		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
 			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)
@@ -303,7 +303,6 @@ func (m *Mesh) Guard(next http.Handler) http.Handler {
 			if !m.Alive(from.node) {
 				m.Hasten(from.node)
 			}
-			w.Header().Set(piecesHeader, "1")
 			next.ServeHTTP(w, r)
 		}
 	})

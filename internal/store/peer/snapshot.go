@@ -17,12 +17,8 @@ import (
 // of one message, a frame for each piece, and one for an empty piece.
 const SnapshotPath = "/peer/snapshot"
 
-const (
-	// piecesHeader is in each answer, since a node of version 4 uses SnapshotPath only once it has seen that.
-	piecesHeader = "Stet-Pieces"
-	// pieceTime is how long a node may take over one piece, or to answer after the last.
-	pieceTime = time.Minute
-)
+// pieceTime is how long a node may take over one piece, or to answer after the last.
+const pieceTime = time.Minute
 
 // pieces passes the parts of a snapshot's data to emit.
 type pieces = func(emit func(piece []byte) error) error

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/trust"
 )
@@ -104,8 +103,6 @@ func (c census) founder() (trust.Account, error) {
 		switch {
 		case a.Aside:
 			return a, fmt.Errorf("%s may have one in %s: delete that to give it up", a.Member.Name, member.AsideDir)
-		case version.Of(a.Member.Level) < version.Leaps:
-			return a, fmt.Errorf("%s must be upgraded to go on without it", a.Member.Name)
 		case a.Roster.Splitting:
 			return a, errors.New("the groups were splitting")
 		}

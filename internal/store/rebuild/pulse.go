@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
@@ -15,7 +14,7 @@ import (
 // CloseIfAsked closes every group if the pulse asks for that. The request stays until all are closed, so a failure only makes it repeat.
 func (svc *Service) CloseIfAsked() {
 	ctx, key := svc.local.Ctx, svc.data.OwnKey(recovery.PulseKey)
-	if !svc.local.Host.Report(svc.view.GroupOf(key)).Leads() || svc.view.Roster().Format() < version.Pulses {
+	if !svc.local.Host.Report(svc.view.GroupOf(key)).Leads() {
 		return
 	}
 	if o, _ := svc.data.Peek(key); string(o.Inline) != recovery.WentBack {

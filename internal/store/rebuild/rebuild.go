@@ -12,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/member"
@@ -69,12 +68,6 @@ type Damage struct {
 	Stripes int `cbor:",omitempty"`
 }
 
-// An assessment is a [Damage] as it is sent. A client of version 4 recovers nothing unless Guarded is set.
-type assessment struct {
-	Damage
-	Guarded bool
-}
-
 // Covers reports whether an object lies in a damaged group, and so may have gone back in time.
 func (d Damage) Covers(bucket, key string) bool {
 	group := catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)
@@ -115,13 +108,12 @@ func (svc *Service) serveVouch(context.Context, struct{}) (name string, _ error)
 	return name, nil
 }
 
-func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (a assessment, err error) {
+func (svc *Service) serveAssess(ctx context.Context, _ struct{}) (Damage, error) {
 	c, err := svc.takeCensus(ctx)
-	if err == nil {
-		a.Damage, err = svc.assess(ctx, c)
+	if err != nil {
+		return Damage{}, err
 	}
-	a.Guarded = true
-	return a, err
+	return svc.assess(ctx, c)
 }
 
 func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {
@@ -159,9 +151,6 @@ func (svc *Service) serveRebuild(ctx context.Context, _ struct{}) (Damage, error
 // leapAll sets the members' disks apart from all other copies of them.
 func (svc *Service) leapAll(ctx context.Context, c census) error {
 	for _, a := range c {
-		if version.Of(a.Member.Level) < version.Leaps {
-			continue
-		}
 		if err := svc.local.Client.Call(ctx, a.Member.Addr, trust.LeapPath, a.Member.ID, nil); err != nil {
 			return fmt.Errorf("note the recovery on %s: %w", a.Member.Name, err)
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 // A Room says how much the nodes can hold. With the zero value they are of one size, and all but empty.
@@ -102,9 +100,7 @@ func newLayout(r *Roster) *layout {
 		l.bins, l.byName[m.Name], total = append(l.bins, b), b, total+b.size
 	}
 	l.span = min(len(zones), Copies)
-	if l.leastSpan = l.span; r.Format() >= version.Named {
-		l.leastSpan = min(l.span, Copies-1)
-	}
+	l.leastSpan = min(l.span, Copies-1)
 	for _, b := range l.bins {
 		fair := float64(Copies*len(l.groups)) * b.size / total
 		within := func(share, even float64) int {

@@ -106,7 +106,7 @@ func (r *Roster) Lowest() version.Version { return version.Of(r.lowestLevel()) }
 // Raised returns a roster with that version, or with limit if that is lower. It returns nil if that would be no rise.
 func (r *Roster) Raised(limit version.Version) *Roster {
 	to := min(r.Lowest(), limit)
-	if to <= r.Format() {
+	if uint32(to) <= r.Level {
 		return nil
 	}
 	return r.changed(func(r *Roster) { r.Level = uint32(to) })

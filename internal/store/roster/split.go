@@ -3,8 +3,6 @@ package roster
 import (
 	"maps"
 	"slices"
-
-	"github.com/stet-run/stet/internal/base/version"
 )
 
 const (
@@ -26,7 +24,7 @@ func GroupsFor(groups, nodes, seats int) int {
 // Each new group begins on the nodes of its parent.
 func (r *Roster) Doubled(seats int) *Roster {
 	count := len(r.Placement)
-	if r.Splitting || r.Format() < version.Named || GroupsFor(count, len(active(r.Members)), seats) == count {
+	if r.Splitting || GroupsFor(count, len(active(r.Members)), seats) == count {
 		return nil
 	}
 	return r.changed(func(n *Roster) {

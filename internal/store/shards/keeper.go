@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -95,9 +94,9 @@ func (k *Keeper) Start(copies *replicator.Keeper, peers *http.ServeMux) {
 // Wait waits for all work to end, once the node has stopped.
 func (k *Keeper) Wait() { k.wg.Wait() }
 
-// InUse reports whether a store can have stripes, as it has the version and has had the nodes for them.
+// InUse reports whether a store can have stripes, as it has had the nodes for them.
 func InUse(r *roster.Roster) bool {
-	return r.Format() >= version.Named && len(r.Members)+len(r.Former) >= erasure.Narrow.Shards()
+	return len(r.Members)+len(r.Former) >= erasure.Narrow.Shards()
 }
 
 func (k *Keeper) inUse() bool { return InUse(k.View.Roster()) }

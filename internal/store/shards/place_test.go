@@ -137,18 +137,3 @@ func TestEveryStripeOutlivesAZoneAndTwoMoreDisks(t *testing.T) {
 		}
 	}
 }
-
-func TestAStoreOfVersion5KeepsToItsCodes(t *testing.T) {
-	m := new(model).add(15, terabyte, 0.3)
-	v := newSurvey(&roster.Roster{Members: m.members, Level: 5}, func(id roster.NodeID) member.Fill { return m.fills[id-1] }, func(roster.NodeID) bool { return true }, nil)
-	for size, want := range map[int64]erasure.Code{1 << 20: erasure.NarrowV5, 4 << 20: erasure.WideV5} {
-		if p := (catalog.Plan{Size: size}); !v.place(&p) || p.Code != want {
-			t.Errorf("a pack of %d bytes has the code %v", size, p.Code)
-		}
-	}
-	upgraded := *v.of
-	upgraded.Level = uint32(version.Current)
-	if next := newSurvey(&upgraded, func(id roster.NodeID) member.Fill { return m.fills[id-1] }, func(roster.NodeID) bool { return true }, v); next.thriftiest != erasure.Wide {
-		t.Errorf("after the upgrade the code is %v", next.thriftiest)
-	}
-}

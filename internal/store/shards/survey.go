@@ -11,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -68,7 +67,7 @@ func newSurvey(r *roster.Roster, fillOf func(roster.NodeID) member.Fill, well fu
 		v.byName[m.Name], v.sites = m, append(v.sites, site)
 		fmt.Fprintln(layout, m.Name, m.Zone, m.Leaving, m.Away)
 	}
-	fmt.Fprint(layout, len(r.Placement), r.Splitting, r.Format())
+	fmt.Fprint(layout, len(r.Placement), r.Splitting)
 	v.layout = layout.Sum64()
 	if v.stakes = v.weigh(); last != nil && last.layout == v.layout && slices.Equal(last.stakes, v.stakes) {
 		v.sets, v.thriftiest = last.sets, last.thriftiest
@@ -108,18 +107,9 @@ func (v *survey) thriftiestFor(stakes []stake) erasure.Code {
 			sizes[s.zone] = append(sizes[s.zone], float64(s.sets<<30))
 		}
 	}
-	narrow, wide := v.codes()
-	return slices.MaxFunc([]erasure.Code{erasure.Copies(roster.Copies), narrow, wide}, func(a, b erasure.Code) int {
+	return slices.MaxFunc([]erasure.Code{erasure.Copies(roster.Copies), erasure.Narrow, erasure.Wide}, func(a, b erasure.Code) int {
 		return cmp.Compare(capacity(sizes, a), capacity(sizes, b))
 	})
-}
-
-// codes returns those of new stripes. A node of version 5 would let a zone hold too many shards of the stronger ones.
-func (v *survey) codes() (narrow, wide erasure.Code) {
-	if v.of.Format() < version.StrongCodes {
-		return erasure.NarrowV5, erasure.WideV5
-	}
-	return erasure.Narrow, erasure.Wide
 }
 
 // active reports whether a name is that of a member which is meant to hold shards.
@@ -143,7 +133,7 @@ func (v *survey) place(p *catalog.Plan) bool {
 	if !ok || v.thriftiest.IsCopies() {
 		return false
 	}
-	p.Code, _ = v.codes()
+	p.Code = erasure.Narrow
 	if p.Size >= wideFrom { // It takes the wide code only if each zone can lose a node and rebuild it.
 		if _, ok := choose(v.sites, nil, setSize, setPerZone); ok {
 			p.Code = v.thriftiest
