@@ -10,6 +10,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The first whole version](baseline.md)
 - [Checkpoint tools, and ways to track dirty pages](checkpoint-tools.md)
 - [One cluster version](cluster-version.md)
+- [Dropping nodes from before version 6](dropping-old-nodes.md)
 - [Encrypting snapshots](encryption.md)
 - [Export and import](export.md)
 - [Outbound rules by host name](outbound-by-name.md)

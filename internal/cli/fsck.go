@@ -64,7 +64,7 @@ func (a *app) fsck() *cobra.Command {
 				case len(m.GetProblems()) > 0:
 					results = append(results, result{Problems: m.Problems})
 					unchecked = errors.New("some heads are damaged, and their actors are not listed: put back a copy of each, heads/ID in the store, or delete it")
-				case err != nil && rpc.CodeOf(err) != rpc.CodeInvalidArgument: // An earlier release answers so.
+				case err != nil:
 					unchecked = cmp.Or(unchecked, fmt.Errorf("check for damaged heads: %w", err))
 				}
 			}

@@ -13,3 +13,6 @@ Found by a model as tester.
 **What is left.** One that a worker of version 5 has already let run ahead meets the same if its spool is lost at the upgrade from that. Moving it first avoids this.
 
 **Test.** `TestAVolumeThatCouldNotMakeUpForItsSpoolDoesNotRunAhead`.
+
+**Last word.** Version 7 [runs beside no node older than version 6](../dropping-old-nodes.md), so no worker that lets such an actor run ahead comes just before it. The block server can outlive
+all those upgrades, so the fix and its test stay. The upgrade step says to move such actors once.

@@ -22,9 +22,10 @@ func TestAnOldStoreNodeHoldsTheClustersVersion(t *testing.T) {
 	stores := c.addStores()
 	c.addWorker(1)
 	c.awaitReady()
-	key := must(c.CreateToken(c.ctx, "acme"))(t)
+	_, secret, err := c.CreateToken(c.ctx, "acme", "")
+	check(t, err)
 	told := func() version.Version {
-		holder := must(c.controlAs(pki.Controller, "c1").Authenticate(c.ctx, connect.NewRequest(&v1.AuthenticateRequest{Token: key})))(t)
+		holder := must(c.controlAs(pki.Controller, "c1").Authenticate(c.ctx, connect.NewRequest(&v1.AuthenticateRequest{Secret: secret})))(t)
 		return version.Version(holder.Msg.ClusterVersion)
 	}
 	time.Sleep(4 * time.Second) // The version may rise meanwhile.

@@ -25,7 +25,7 @@ func (hesitant) SetWriteDeadline(time.Time) error { return nil }
 func TestACallerKeepsNoPortOnceItsStreamHasEnded(t *testing.T) {
 	issue, accepted := pkitest.Issuer(t), make(chan tunnel.Conn, 1)
 	worker := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		conn, _ := tunnel.Accept(w, tunnel.Streaming) // The caller learns of a failure.
+		conn, _ := tunnel.Accept(w, tunnel.Switching) // The caller learns of a failure.
 		accepted <- conn
 	}))
 	worker.TLS = issue(pki.Worker, "worker").ServerTLS(pki.Gateway)

@@ -61,7 +61,7 @@ const (
 // Heirless is the query of a request to connect from an instance that has inherited no connection.
 const Heirless = "heirless"
 
-// StreamHeader names the stream that a gateway opens. The reply has the same header, without which a gateway of version 4 takes the bytes for no stream.
+// StreamHeader names the stream that a gateway opens.
 const StreamHeader = "Stet-Stream"
 
 // ResumeHeader has a gateway's Resumption, as JSON.
@@ -111,9 +111,6 @@ const TenantHeader = "Stet-Tenant"
 
 // Switching is the reply that agrees to the upgrade.
 const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
-
-// Streaming is Switching for a stream.
-const Streaming = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + StreamHeader + ": yes\r\n\r\n"
 
 // Fresh is how long after a good probe a gateway may begin a request on a tunnel that is already open.
 const Fresh = 10 * time.Millisecond
@@ -219,7 +216,7 @@ func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string
 	resumption, _ := json.Marshal(r) // It has only plain fields.
 	header := http.Header{StreamHeader: {stream}, ResumeHeader: {string(resumption)}}
 	conn, err := in.upgrade(ctx, config, "streams", stream, header, dialTimeout)
-	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &r.Opened) // An earlier release gives none.
+	_ = json.Unmarshal([]byte(header.Get(OpenedHeader)), &r.Opened) // Without it, Opened stays zero.
 	return conn, err
 }
 

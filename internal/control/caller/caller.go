@@ -19,7 +19,7 @@ const TenantRole pki.Role = "tenant"
 type ID struct {
 	Role pki.Role
 	Node string
-	// Token is the ID of a tenant's. A controller of the release before does not pass it on.
+	// Token is the ID of a tenant's.
 	Token string
 }
 

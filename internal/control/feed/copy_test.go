@@ -12,7 +12,7 @@ import (
 func TestTheLossOfOneObjectCostsNoRecord(t *testing.T) {
 	r, losses := rand.New(rand.NewPCG(1, 1)), map[string]int{}
 	var seen []Record
-	writeAmongFaults(t, Standing{}, func(shaky *shakyStore, step int) {
+	writeAmongFaults(t, func(shaky *shakyStore, step int) {
 		store := shaky.Store
 		if step == 0 {
 			seen = nil
@@ -42,5 +42,23 @@ func TestTheLossOfOneObjectCostsNoRecord(t *testing.T) {
 	})
 	if len(losses) < 4 {
 		t.Errorf("only these were lost: %v", losses)
+	}
+}
+
+// A feed from before version 6 has no copies.
+func TestAFeedWithoutCopiesIsReadAndGoesOn(t *testing.T) {
+	store := blobtest.NewMemory()
+	l := log{store, "acme"}
+	for i := range 2 {
+		w := writer{log: l, source: &leader{index: new([]*Note)}}
+		if _, err := w.write(t.Context(), []*Note{noteOf(i, "a", Update)}, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := store.Get(t.Context(), copyOf(l.tipKey())); err != nil {
+			t.Fatalf("the tip has no copy: %v", err)
+		}
+		if err := store.Delete(t.Context(), copyOf(l.tipKey())); err != nil || len(all(t, store)) != i+1 {
+			t.Fatalf("without the copy, a reader gets %v: %v", all(t, store), err)
+		}
 	}
 }

@@ -82,11 +82,11 @@ func noteOf(i int, actor string, kind Kind) *Note {
 }
 
 func TestNoRecordIsLostOrDoubledByFailedWritesAndNewLeaders(t *testing.T) {
-	writeAmongFaults(t, Standing{}, func(*shakyStore, int) {})
+	writeAmongFaults(t, func(*shakyStore, int) {})
 }
 
 // writeAmongFaults calls between before each step.
-func writeAmongFaults(t *testing.T, standing Standing, between func(store *shakyStore, step int)) {
+func writeAmongFaults(t *testing.T, between func(store *shakyStore, step int)) {
 	type term struct {
 		writer
 		*leader
@@ -96,7 +96,7 @@ func writeAmongFaults(t *testing.T, standing Standing, between func(store *shaky
 		r, memory, index, made := rand.New(rand.NewPCG(seed, 0)), blobtest.NewMemory(), new([]*Note), 0
 		store := &shakyStore{Store: memory, rand: r}
 		elect := func() *term {
-			l := &leader{index: index, standing: standing}
+			l := &leader{index: index}
 			return &term{writer{log: log{store, "acme"}, source: l}, l, slices.Clone(*index)}
 		}
 		write := func(by *term) {
@@ -164,7 +164,7 @@ func TestOldRecordsAreDeletedAndTheirCursorsRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if kept := len(all(t, store)); kept != 5*segment || objects > 7 {
+	if kept := len(all(t, store)); kept != 5*segment || objects > 2*7 { // Each has a copy.
 		t.Errorf("%d records are kept, in %d objects", kept, objects)
 	}
 	for _, after := range []uint64{1, 20*segment + 1} {

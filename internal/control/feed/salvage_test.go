@@ -11,7 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-func TestAFeedGoesOnAfterItsTipIsLostAndTellsOfTheGap(t *testing.T) {
+func TestAFeedGoesOnAfterBothItsTipsAreLostAndTellsOfTheGap(t *testing.T) {
 	for _, c := range []struct {
 		batches            int
 		deleted, newLeader bool
@@ -36,18 +36,20 @@ func TestAFeedGoesOnAfterItsTipIsLostAndTellsOfTheGap(t *testing.T) {
 			}
 			for range 2 {
 				seen := w.applied
-				_, err := store.Put(t.Context(), w.log.tipKey(), []byte("damaged"), blob.Condition{})
+for _, key := range []string{w.log.tipKey(), copyOf(w.log.tipKey())} {
+				_, err := store.Put(t.Context(), key, []byte("damaged"), blob.Condition{})
 				if c.deleted {
-					err = store.Delete(t.Context(), w.log.tipKey())
+					err = store.Delete(t.Context(), key)
 				}
 				if err != nil {
 					t.Fatal(err)
 				}
+}
 				if c.newLeader {
 					w = writer{log: w.log, source: w.source}
 				}
 				write(1)
-				_, err = Read(t.Context(), store, "acme", seen-1, new(leader).Recovery)
+				_, err := Read(t.Context(), store, "acme", seen-1, new(leader).Recovery)
 				if !errors.Is(err, ErrCursor) || w.applied <= seen || !strings.Contains(err.Error(), fmt.Sprintf("up to %d,", w.applied-1)) {
 					t.Fatalf("record %d was lost, the next has the number %d, and a reader gets %v", seen, w.applied, err)
 				}

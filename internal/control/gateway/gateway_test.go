@@ -27,7 +27,7 @@ func front(t *testing.T, address string) *httptest.Server {
 func workerOf(t *testing.T, address string) *httptest.Server {
 	ctx := t.Context()
 	worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		tunnel.Serve(w, tunnel.Streaming, func(accept tunnel.Accepter) error {
+		tunnel.Serve(w, tunnel.Switching, func(accept tunnel.Accepter) error {
 			if strings.HasPrefix(r.URL.Path, "/streams/") { // The gateway has missed the stream's last frame.
 				return tunnel.ErrReset
 			}

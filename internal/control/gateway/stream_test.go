@@ -19,7 +19,7 @@ func TestAWorkerThatRestartsHearsOfAClientsReset(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			away, back, heard := make(chan struct{}, 1), make(chan struct{}), make(chan error, 1)
 			worker := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				tunnel.Serve(w, tunnel.Streaming, func(accept tunnel.Accepter) error {
+				tunnel.Serve(w, tunnel.Switching, func(accept tunnel.Accepter) error {
 					resumed := strings.HasPrefix(r.URL.Path, "/streams/")
 					select {
 					case <-back:

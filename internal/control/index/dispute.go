@@ -22,7 +22,7 @@ import (
 // is left with such entries gives its log up. The index is only a cache, and a [Serial] finds out what the others' lacks.
 
 const (
-	// logPath, at a peer address, gives a [logAccount]. Version 5 has none, and counts as absent.
+	// logPath, at a peer address, gives a [logAccount].
 	logPath      = "/stet/log"
 	askTimeout   = time.Second
 	disputeEvery = 500 * time.Millisecond

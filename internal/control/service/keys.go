@@ -96,7 +96,7 @@ func (svc keyService) distrust(ctx context.Context, signer string) error {
 	if err != nil {
 		return err
 	}
-	return svc.config.Store.Delete(ctx, signersPrefix+signer) // A leader of version 5 looks only for this.
+	return svc.config.Store.Delete(ctx, signersPrefix+signer)
 }
 
 // signerHolder names a signer in a [pki.RevocationList].

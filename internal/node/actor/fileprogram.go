@@ -1,8 +1,6 @@
 package actor
 
 import (
-"connectrpc.com/connect"
-"github.com/stet-run/stet/internal/base/rpc"
 	"fmt"
 	"io"
 	"log/slog"

@@ -197,7 +197,7 @@ func (e *egress) serveForget(rw http.ResponseWriter, req *http.Request) {
 
 func (e *egress) serveResume(rw http.ResponseWriter, req *http.Request) {
 	id, epoch := caller(req)
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+	tunnel.Serve(rw, tunnel.Switching, func(accept tunnel.Accepter) error {
 		e.mu.Lock()
 		a := e.actorLocked(id)
 		c := a.conns[req.PathValue("stream")]

@@ -184,7 +184,7 @@ func (e *egress) serveReady(rw http.ResponseWriter, _ *http.Request) {
 
 func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 	id, epoch := caller(req)
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+	tunnel.Serve(rw, tunnel.Switching, func(accept tunnel.Accepter) error {
 		to, err := netip.ParseAddrPort(req.PathValue("to"))
 		switch {
 		case err != nil:

@@ -163,7 +163,7 @@ func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 		rw.WriteHeader(http.StatusForbidden)
 		return
 	}
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.openStream(req.Context(), rw, port, stream, accept) })
+	tunnel.Serve(rw, tunnel.Switching, func(accept tunnel.Accepter) error { return r.openStream(req.Context(), rw, port, stream, accept) })
 }
 
 // portNumber returns 0 for what is none. The gateway has checked that it is published.
@@ -204,7 +204,7 @@ func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
 	if json.Unmarshal([]byte(req.Header.Get(tunnel.ResumeHeader)), from) != nil {
 		from = nil
 	}
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+	tunnel.Serve(rw, tunnel.Switching, func(accept tunnel.Accepter) error {
 		err := r.connections.Resume(stream, from, tellOpened(rw), accept)
 		if errors.Is(err, relay.ErrReopen) {
 			return r.openStream(req.Context(), rw, portNumber(from.Port), stream, accept)
@@ -229,7 +229,7 @@ func (w tunnels) serveHeld(rw http.ResponseWriter, req *http.Request) {
 
 func (w tunnels) serveForwarded(rw http.ResponseWriter, req *http.Request) {
 	epoch, _ := strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.
-	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+	tunnel.Serve(rw, tunnel.Switching, func(accept tunnel.Accepter) error {
 		return w.relay.ResumeForwarded(req.PathValue("id"), epoch, req.PathValue("stream"), accept)
 	})
 }

@@ -39,17 +39,17 @@ func fill(v reflect.Value) {
 	}
 }
 
-func TestAHeaderOfVersion5HasOnlyItsFields(t *testing.T) {
+func TestAHeaderOfVersion6HasOnlyItsFields(t *testing.T) {
 	known := strings.Fields(`
 		version spec name args env ports interval sooner memory disk image idle_after wake_at durable_replies durable_connections cpus lifetime expires
 		labels suspend_at_expiry outbound allow hosts shared seeded url_secret request_id first_name generation cut_at needs footprint limit afresh id build
-		source config entrypoint cmd dir user manifest key offset length sum key_id disk_size size stored`)
+		source config entrypoint cmd dir user manifest key offset length sum key_id disk_size size stored files template`)
 	var h Header
 	fill(reflect.ValueOf(&h).Elem())
-	h.Version = 5
+	h.Version = 6
 	for _, field := range regexp.MustCompile(`"(\w+)":`).FindAllSubmatch(must(h.encode()), -1) {
 		if !slices.Contains(known, string(field[1])) {
-			t.Errorf("version 5 would refuse the field %s", field[1])
+			t.Errorf("version 6 would refuse the field %s", field[1])
 		}
 	}
 }

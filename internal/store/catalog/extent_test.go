@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/store/record"
 )
 

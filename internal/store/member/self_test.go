@@ -1,8 +1,6 @@
 package member
 
 import (
-	"cmp"
-	"errors"
 	"strings"
 	"testing"
 
