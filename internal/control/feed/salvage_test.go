@@ -36,15 +36,15 @@ func TestAFeedGoesOnAfterBothItsTipsAreLostAndTellsOfTheGap(t *testing.T) {
 			}
 			for range 2 {
 				seen := w.applied
-for _, key := range []string{w.log.tipKey(), copyOf(w.log.tipKey())} {
-				_, err := store.Put(t.Context(), key, []byte("damaged"), blob.Condition{})
-				if c.deleted {
-					err = store.Delete(t.Context(), key)
+				for _, key := range []string{w.log.tipKey(), copyOf(w.log.tipKey())} {
+					_, err := store.Put(t.Context(), key, []byte("damaged"), blob.Condition{})
+					if c.deleted {
+						err = store.Delete(t.Context(), key)
+					}
+					if err != nil {
+						t.Fatal(err)
+					}
 				}
-				if err != nil {
-					t.Fatal(err)
-				}
-}
 				if c.newLeader {
 					w = writer{log: w.log, source: w.source}
 				}

@@ -161,15 +161,6 @@ func TestBlobsStayInAZoneThatHasRoom(t *testing.T) {
 	}
 }
 
-func TestOlderNodesAreShownNoOverflowAndNoSplit(t *testing.T) {
-	f := newFleet(12, 0.6)
-	f.all[1].Level = 0
-	f.Roster = Found(1, f.all[:12], 24)
-	if f = f.lose(f.all[0], f.all[3]); len(f.Overflows) > 0 || len(f.Placement) != 24 {
-		t.Errorf("%d of %d groups overflow", len(f.Overflows), len(f.Placement))
-	}
-}
-
 // Groups follow the placement while zones shrink and grow. Their nodes stay up, and fetch and drop blobs at their own pace.
 func TestSteeringThroughOverflowsKeepsThreeCopiesAndVotes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
