@@ -42,7 +42,7 @@ Whatever is still waiting when the exit gives up is now marked, direct or relaye
 ## Up to 128 bytes
 
 The allowance for a goodbye also hid a whole short message, as from `echo pay 5 | nc`. Only TLS and HTTP/2 say goodbye, and there the far end has always spoken first. So the allowance now needs a byte from the far end.
-Reading the bytes to tell an alert from data was rejected: under TLS 1.3 both are records of one type.
+A second design was built beside it, which excuses only a record with the header and length of `close_notify`. It is stricter, but marks HTTP/2's `GOAWAY`, and any goodbye on a direct socket, whose bytes the worker never sees. It was not taken.
 A short last message that nobody answers, to a far end that has spoken before, still passes for a goodbye. The manual says so.
 
 `TestAShortLastMessageCountsUnlessItMayBeAGoodbye` shows it. Its first draft dropped packets at the far end, and the message was acknowledged all the same, probably by the local cluster's way out. A guess that Go's MPTCP listeners were the cause was wrong. The program now sends with a time to live of 1.
