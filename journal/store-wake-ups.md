@@ -43,3 +43,8 @@ The nodes shared eight cores and one ext4 disk. Medians and ranges of three runs
 
 **Large packs cost the store as much as before.** A coded pack and its deletion still wake a dozen handlers and make 15 syncs. Making those wait for each other would hold a worker's upload window, and was not tried.
 Nor was a lasting stream for shards, since sparing HTTP's goroutines between nodes had gained so little.
+
+## Why `cork.Transport` stays
+
+A review proposed to delete it, since the table above shows no gain in time. But it has since become the place of [the bound on handshakes](store-under-stress.md): four with a node at a time, each of which outlasts the request that caused it.
+`net/http` can bound only all connections to a host, which would also bound the calls in flight. It may also read a request's body after `RoundTrip` has returned, and those bodies are pooled buffers. This is by reading; nothing was measured again.

@@ -28,7 +28,7 @@ func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
 		return nil
 	}
 	if err = pt.read(p); err == nil {
-		pt.remember()
+		pt.remember(p)
 	}
 	return err
 }

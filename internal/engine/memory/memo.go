@@ -103,9 +103,12 @@ func (pt *part) recall() bool {
 }
 
 // remember makes a memo of what has been read since the part's stamp.
-func (pt *part) remember() {
+func (pt *part) remember(p *tracee.Process) {
 	recycle(pt.memo.vmas)
 	pt.memo = memo{pt.stamp, pt.state.Layout, pt.state.Settings, pt.vmas, pt.memo.bare[:0]}
+	if p.Scratch() != 0 { // The list lacks that mapping. Its removal changes the stamp, but a freeze can leave it in place.
+		pt.memo.stamp = stamp{}
+	}
 	for i := range pt.vmas {
 		if v := &pt.vmas[i]; v.Kind.private() && !v.hasPrivate {
 			pt.memo.bare = append(pt.memo.bare, v.address)

@@ -32,7 +32,7 @@ func (m *Machine) Depart(began func()) {
 
 // Return ends a departure, or the wait for one. A job of the departure that has begun goes on.
 func (m *Machine) Return() {
-	m.departure = departure{}
+	m.departure = departure{state: staying}
 	m.dropSubmitted(ErrCalledOff)
 }
 
