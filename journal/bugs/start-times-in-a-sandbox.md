@@ -4,7 +4,7 @@
 
 **Cause.** A restore [covered](../what-programs-read-of-themselves.md) `/proc/PID/stat` only in the actor's own proc. A sandbox's proc, and its copy of the actor's, showed the new host's times. A sandbox's proc also had the host's `boot_id`.
 
-**Fix.** A restore covers each process in each proc that a path leads to in a sandbox. The file's inode number now also holds the depth of the pid namespace, and the server takes the ids at that depth from `status`. So it still needs no state, and holds nothing of the sandbox. The broker puts the actor's boot id on each proc that it mounts, and a cut saves that like any bind, which the release before can restore.
+**Fix.** A restore covers each process in each proc that a path leads to in a sandbox. The file's inode number now also holds the depth of the pid namespace, and the server takes the ids at that depth from `status`. So it still needs no state, and holds nothing of the sandbox. The broker puts the actor's boot id on each proc that it mounts, once the cluster's version is 7, and a cut saves that like any bind.
 
 At first a cut left that cover out too, and the restore laid it anew wherever a path led. sandbox-runtime, in the suite of real programs, then found a line of its `mountinfo` gone: that of a proc which it had mounted another on.
 
@@ -27,6 +27,15 @@ The broker opens the target of each such unmount. Once in `TestMounts/covered` t
 
 **Cost.** For 400 processes in bubblewrap, all covers took 76 ms of a restore of 4.8 s, in one run on busy cores. The best pause of 7 was 42 ms before that restore and 36 ms after it.
 
-**Left.** A proc that is mounted after a restore, for a pid namespace from before, shows the new start times until the next restore. An actor that the release before started has no filter for unmounts until its next restore, so a proc that it mounts meanwhile needs a lazy or recursive one. An unmount that fails for another reason has still taken the covers off. If the worker is killed during a mount with a bare proc, that stays until the sandbox ends.
+**Left.** A proc that is mounted after a restore, for a pid namespace from before, shows the new start times until the next restore. An actor that the release before started has no filter for unmounts until its next restore, so a proc that it mounts meanwhile needs a lazy or recursive one. An unmount that fails for another reason has still taken the covers off. If the worker is killed during a mount with a bare proc, that stays until the sandbox ends or is restored.
 
 **Tests.** `TestProcs` and `TestStartTimesInASandboxOutlastARestartOfTheWorker` in `engine/nest`.
+
+## Attempt to break it
+
+| Tried | Outcome |
+|---|---|
+| Bubblewrap started on a new worker, and moved to one of the released version 6 | **Broke.** That worker restored the boot id's cover, and then refused every checkpoint and move as "a mount of or on an entry of /proc". It could not be drained, and its death lost all work since the move. The cover now waits for the cluster's version: `TestNoProcGetsTheBootIDWhileVersion6Runs` |
+| A cut while the bare proc is mounted, as after the worker's death in that call | **Broke.** The restore gave the closed directory to the actor's root, so the sandbox could list all the actor's processes. A cut now leaves both mounts out: `TestARestoreOpensNoBareProcToASandbox` |
+| 25 kills of the worker under three loops of nested sandboxes | No command failed, and no kill fell into that call |
+| Start times in a sandbox of version 6, through moves to and fro, a death, a fork and a rollback | Right on every new worker |

@@ -42,6 +42,9 @@ const InitAlone Version = 7
 // TmpfsOnVolume is the first version whose workers restore a directory of the volume that stands in for a sandbox's tmpfs.
 const TmpfsOnVolume Version = 7
 
+// SandboxBootID is the first version whose workers save the mount of the actor's boot id on a sandbox's proc.
+const SandboxBootID Version = 7
+
 // Of returns the version that a stored number stands for. A stopped cluster of any older version goes on at [Oldest].
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

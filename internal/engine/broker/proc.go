@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/mounts"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -39,7 +40,7 @@ func (m *mounting) makeProc(h *tracee.Process, mount func() error) error {
 			err = nil
 		}
 	}
-	if err != nil {
+	if err != nil || m.version() < version.SandboxBootID {
 		return err
 	}
 	newest, err := newestMount(h)

@@ -21,6 +21,15 @@ const BootID = "/sys/kernel/random/boot_id"
 // showsStart reports whether m is one of package procstat's, or a copy of one.
 func (t *Table) showsStart(m mount) bool { return t.magic(m.super) == unix.FUSE_SUPER_MAGIC }
 
+// alwaysEmpty is a directory of every proc on which a mount hides nothing, by the kernel's judgement.
+const alwaysEmpty = "/fs/nfsd"
+
+// hidesBareProc reports whether child, at that path of its parent, is what a worker that died in [Proc.WithoutCovers] has left.
+// A cut leaves it out, since a restore would give the closed directory to the actor, and the sandbox a view of all the actor's processes.
+func (t *Table) hidesBareProc(parent mount, at string, child mount) bool {
+	return at == alwaysEmpty && t.magic(parent.super) == unix.PROC_SUPER_MAGIC && !t.madeWithin(child.super) && !t.ownMounts().supers[child.super]
+}
+
 // showsBootID reports whether m is a bind of the actor's file with its boot id.
 func (t *Table) showsBootID(m mount) bool {
 	if t.entry(m.root).name != "boot_id" {
@@ -138,7 +147,7 @@ func (p Proc) fromRoot(root int, f func()) error {
 // WithoutCovers calls f while the kernel takes p to have none. It lets a program mount a proc only if the namespace has one
 // without locked mounts on it, and a further user namespace locks the covers. So a bare proc lies out of reach in p meanwhile.
 func (p Proc) WithoutCovers(sb *sandbox.Sandbox, f func() error) error {
-	const alwaysEmpty, inside = "/fs/nfsd", "proc"
+	const inside = "proc"
 	home, err := sb.Namespace("mnt")
 	if err != nil {
 		return err

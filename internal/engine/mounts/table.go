@@ -136,7 +136,9 @@ func (t *Table) addTree(top mount, in nest.ID) {
 			t.refuse("the mount at %q, which is of or on an entry of /proc for a process or a setting", s.fromTop)
 		}
 		for _, child := range t.childrenOf(m) {
-			if at := t.path(m.root, child.point); !t.showsStart(child) {
+			if at := t.path(m.root, child.point); t.hidesBareProc(m, at, child) {
+				continue
+			} else if !t.showsStart(child) {
 				child, origin := t.implied(s.origin, child)
 				add(child, s, origin, at)
 			} else if len(t.childrenOf(child)) > 0 {
