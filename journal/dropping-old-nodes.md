@@ -41,3 +41,5 @@ An older node that is cut off during that look is shut out afterwards, which cos
 - In a running cluster of version 5, this build in place of a store node, a worker, the gateway, one controller and all three: each exited with the reason. Version 5 took each place again, and the actor kept its epoch.
 - `test/check/earlier.sh` from versions 4 and 5.
 - The upgrade tests from d18bb8b5 in both orders. The longest request took 0.9 s. `TestUpgradeKeepsAHotActorFollowed` is new.
+
+The suite has the leader's refusals (`TestNodesBelowTheOldestVersionAreRefused`, `TestAnOutdatedIndexIsLedOnlyIfNoOldNodeCalls`). The exits of a worker, a gateway and a store node were seen only in those runs.

@@ -93,7 +93,6 @@ func TestNoUseEndsAnExpiryOrAPause(t *testing.T) {
 		c.eventually("it rests", func() bool { a := c.inspect(name); return a.State == "suspended" && !a.Asleep })
 		refused(t, errOf(c.Checkpoint(c.ctx, name, "label")), connect.CodeFailedPrecondition, "suspended")
 	}
-	// A leader of version 4 would remove it, and refuses this stamp.
 	equal(t, must(snapshot.NewRepo(c.store).Heads.Get(c.ctx, c.inspect("expired").Id))(t).Version, 5)
 }
 

@@ -102,7 +102,6 @@ func TestWhatAProgramHasSentAndClosedOutlivesItsHost(t *testing.T) {
 	awaitOutput(c, fmt.Sprint("sent ", n, " bytes"))
 }
 
-// One of version 4 cannot keep it, so the actor must wait for its upgrade.
 func TestADurableConnectionOutlivesAFailoverBesideAnOldEgressNode(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
@@ -115,10 +114,6 @@ func TestADurableConnectionOutlivesAFailoverBesideAnOldEgressNode(t *testing.T) 
 while True: s.send(s.recv(1))`)
 		return err
 	})
-	c.Await("a", func(a localtest.Actor) bool { return len(accepted) > 0 || strings.Contains(a.LastError, "egress") })
-	if len(accepted) == 0 {
-		replace(c, []string{"egress-1"})
-	}
 	c.Await("a", func(localtest.Actor) bool { return len(accepted) > 0 })
 	far := <-accepted
 	defer far.Close()

@@ -104,7 +104,6 @@ func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 	fails(t, c, "no image has the id", "run", "--name", "a", "--image", id.String())
 }
 
-// Before version 5 the worker gives a tenant its image, and from then on the leader does.
 func TestImportsOfOneImageLeaveOneBuild(t *testing.T) {
 	t.Parallel()
 	mixes := map[string][]string{"confined": nil}

@@ -82,7 +82,8 @@ func (c candidate) Follow(address, term string) { c.link.SetLeader(address, term
 func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := c.listenForOldNodes(ctx, w); err != nil {
+	serve := func(local *front.Local) { c.link.SetLeader(c.leader.Advertise, w.Term(), local) }
+	if err := listenForOldNodes(ctx, w, serve); err != nil {
 		return err
 	}
 	c.leader.Index, c.leader.Vouched, c.service.CheckIndexRoom = w, c.link.Vouched(), w.CheckRoom
@@ -91,7 +92,7 @@ func (c candidate) Lead(ctx context.Context, w *index.Writer) error {
 		return err
 	}
 	services := service.Start(term, c.service)
-	c.link.SetLeader(c.leader.Advertise, w.Term(), &front.Local{Handler: services.Handler(front.HandlerOptions), Metrics: term.ReadMetrics})
+	serve(&front.Local{Handler: services.Handler(front.HandlerOptions), Metrics: term.ReadMetrics})
 	return term.Run(services.Reread)
 }
 

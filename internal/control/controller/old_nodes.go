@@ -22,7 +22,7 @@ import (
 // listenForOldNodes tells an older cluster that was stopped from one that still runs. A term's first write shuts every node below
 // [version.Oldest] out for good. So under an outdated index the leader first only listens, for as long as a running node takes to call,
 // and fails with [version.ErrTooOld] if such a node does.
-func (c candidate) listenForOldNodes(ctx context.Context, w *index.Writer) error {
+func listenForOldNodes(ctx context.Context, w *index.Writer, serve func(*front.Local)) error {
 	if outdated, err := w.Outdated(ctx); !outdated {
 		return err
 	}
@@ -47,7 +47,7 @@ func (c candidate) listenForOldNodes(ctx context.Context, w *index.Writer) error
 		}
 		return notYet
 	})
-	c.link.SetLeader(c.leader.Advertise, w.Term(), &front.Local{Handler: mux, Metrics: func(monitor.Report) {}})
+	serve(&front.Local{Handler: mux, Metrics: func(monitor.Report) {}})
 	_ = timers.Sleep(ctx, leader.Present) // The cause says why it ended early.
 	return context.Cause(ctx)
 }

@@ -66,7 +66,7 @@ func openIndex(t testing.TB) *index.Writer {
 	check(t, err)
 	t.Cleanup(func() { _ = group.Wait(); stop() })
 	l := leading{make(chan *index.Writer, 16)}
-	group.Go(func() error { db.Campaign(t.Context(), l); return nil })
+	group.Go(func() error { return db.Campaign(t.Context(), l) })
 	return <-l.writers
 }
 
