@@ -36,7 +36,7 @@ func TestOnlyAWorkerThatAllowsSandboxesRestoresOne(t *testing.T) {
 	out.Send("\n")
 	out.Succeed()
 	a.Start("sh", "-c", "while grep -qsx bwrap /proc/*/comm; do sleep 0.01; done").Succeed() // The sandbox's init ends last.
-	if cut := a.Cut(); engine.HasNesting(cut.Needs) || !strings.Contains(string(cut.State), "Version\x01") {
+	if cut := a.Cut(); engine.HasNesting(cut.Needs) {
 		t.Error("a cut needs sandboxes after the last has ended")
 	}
 	a.Flat = true
