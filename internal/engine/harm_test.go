@@ -214,7 +214,7 @@ func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
 		t.Error("a sandbox in use took a restore")
 	}
 	for want, bad := range map[string]string{
-		"not 6":  strings.Replace(string(state), "Version\x01", "Version\x06", 1),
+		"not 6":  strings.Replace(string(state), "Version\x05", "Version\x06", 1),
 		"decode": string(state[:len(state)/2]),
 		"lacks":  strings.Replace(string(state), "xsave", "xsavf", 1),
 	} {
