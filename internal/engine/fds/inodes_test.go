@@ -166,6 +166,10 @@ func TestKernelFilesThatAreGone(t *testing.T) {
 			t.Parallel()
 			a, neighbour := enginetest.New(t), enginetest.New(t)
 			loop := fmt.Sprint("loop", unix.Minor(neighbour.Sandbox.Devices().Root))
+			// A volume closes its directory to actors. Opened again, it stands for any in /proc that can go.
+			if err := os.Chmod("/proc/fs/ext4/"+loop, 0o555); err != nil {
+				t.Fatal(err)
+			}
 			out := a.StartC("testdata/kernel_files.c", loop)
 			if out.Expect("ready"); when == "after the cut" {
 				a.Cut()
