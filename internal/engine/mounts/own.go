@@ -1,14 +1,18 @@
 package mounts
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // ownMounts are those of the actor's own namespace, which a restore finds in place.
 type ownMounts struct {
 	root   *ownMount
 	byRoot map[uint64]*ownMount
 	supers map[uint64]bool
-	// underRoot counts the kernel's mounts that the actor's root lies on.
-	underRoot int
+	// toRoot has the mount points that lead from the namespace's first mount to the actor's root. The mounts on
+	// that way can have others beside them, as those that the host's initramfs has left.
+	toRoot []uint64
 }
 
 // An ownMount is one that a path leads to.
@@ -28,7 +32,7 @@ func (t *Table) ownMounts() *ownMounts {
 	var add func(m mount, path string) *ownMount
 	add = func(m mount, path string) *ownMount {
 		o := &ownMount{path: path, children: map[uint64]*ownMount{}}
-		for more := true; more; m, more = t.onTopOf(m) {
+		for more := true; more; m, more = t.mountOn(m, m.root) {
 			o.mount, o.stacked = m, o.stacked+1
 		}
 		t.own.byRoot[o.root], t.own.supers[o.super] = o, true
@@ -42,16 +46,16 @@ func (t *Table) ownMounts() *ownMounts {
 	directories := t.Field("task_struct", t.FindTask(t.sb.Pid()), "fs")
 	root := t.mountAt(t.Container("mount", "mnt", t.Field("fs_struct", directories, "root.mnt")))
 	for m := root; m.parent != m.address && m.parent != 0; m = t.mountAt(m.parent) {
-		t.own.underRoot++
+		t.own.toRoot = slices.Insert(t.own.toRoot, 0, m.point)
 	}
 	t.own.root = add(root, "")
 	return t.own
 }
 
-// onTopOf returns the mount on m's root, if there is one.
-func (t *Table) onTopOf(m mount) (mount, bool) {
+// mountOn returns the mount on one of m's entries, or else m and false.
+func (t *Table) mountOn(m mount, point uint64) (mount, bool) {
 	for _, child := range t.childrenOf(m) {
-		if child.point == m.root {
+		if child.point == point {
 			return child, true
 		}
 	}
@@ -66,7 +70,7 @@ func (t *Table) implied(origin *ownMount, m mount) (mount, *ownMount) {
 	}
 	own, top := origin.children[m.point], m
 	for range own.stacked - 1 {
-		top, _ = t.onTopOf(top)
+		top, _ = t.mountOn(top, top.root)
 	}
 	if top.root != own.root {
 		return m, nil

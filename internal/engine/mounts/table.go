@@ -101,10 +101,8 @@ func (t *Table) addNamespace(address uint64) {
 		t.Err = err
 	}
 	top := t.mountAt(t.Field("mnt_namespace", address, "root"))
-	for range t.ownMounts().underRoot { // No program can reach or remove those.
-		if above := t.childrenOf(top); len(above) > 0 {
-			top = above[0]
-		}
+	for _, point := range t.ownMounts().toRoot { // No program can reach or remove those.
+		top, _ = t.mountOn(top, point)
 	}
 	if t.seen[top.address] == nil {
 		t.addTree(top, id)
