@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -42,6 +43,9 @@ var hostFiles *fileref.Cache
 func Main(m *testing.M) {
 	if reexec.Init() {
 		return
+	}
+	if flag.Parse(); *unforced {
+		stopForcing()
 	}
 	alive, janitorErr := startJanitor()
 	dir, err := os.MkdirTemp("", dirPrefix)

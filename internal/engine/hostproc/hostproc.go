@@ -263,6 +263,10 @@ func Gone(err error) error {
 	return err
 }
 
+// ReadMem and WriteMem use a mem file from a thread that is not the tracer, for which some kernels obey
+// the protection of a page, and fail with EIO. Tests replace them to act as such a kernel.
+var ReadMem, WriteMem = unix.Pread, unix.Pwrite
+
 // ReadMemory fills b from a thread's memory, if that allows reading, and reports whether it could.
 func ReadMemory(tid pidns.HostPID, b []byte, addr uint64) bool {
 	n, err := unix.ProcessVMReadv(int(tid), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)

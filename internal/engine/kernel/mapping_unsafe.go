@@ -8,15 +8,15 @@ import (
 
 // A Mapping is a part of what a line of a maps file shows.
 type Mapping struct {
-	Start, End    uint64
-	Executable    bool
-	Device, Inode uint64
-	Name          string
+	Start, End                     uint64
+	Readable, Writable, Executable bool
+	Device, Inode                  uint64
+	Name                           string
 }
 
 // MappingAt asks an open maps file about the mapping at addr. buf has room for its name, or is nil to do without.
 func MappingAt(maps int, addr uint64, buf []byte) (Mapping, error) {
-	const procmapQuery, executable = 0xC0686611, 4 // From linux/fs.h.
+	const procmapQuery, readable, writable, executable = 0xC0686611, 1, 2, 4 // From linux/fs.h.
 	arg := struct {
 		size, flags, addr             uint64
 		start, end, permissions, _, _ uint64
@@ -31,5 +31,6 @@ func MappingAt(maps int, addr uint64, buf []byte) (Mapping, error) {
 	if errno != 0 {
 		return Mapping{}, errno
 	}
-	return Mapping{arg.start, arg.end, arg.permissions&executable != 0, unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, nil
+	may := func(bit uint64) bool { return arg.permissions&bit != 0 }
+	return Mapping{arg.start, arg.end, may(readable), may(writable), may(executable), unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, nil
 }

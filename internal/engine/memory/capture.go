@@ -41,6 +41,7 @@ type Pending struct {
 // A part is the cut of one address space.
 type part struct {
 	*space
+	proc  *tracee.Process // One of those that have it.
 	stamp stamp
 	state AddressSpace
 	vmas  []vma
@@ -101,7 +102,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 				return err
 			}
 			s.id = now.id
-			c.parts[i] = &part{space: s, stamp: now, state: AddressSpace{Space: s.name}}
+			c.parts[i] = &part{space: s, proc: groups[i][0], stamp: now, state: AddressSpace{Space: s.name}}
 			return c.survey(c.parts[i], groups[i])
 		}),
 		c.findLoners,
@@ -203,7 +204,7 @@ func (c *Pending) hold(pt *part, p *tracee.Process) error {
 	if err := c.tracker.checkPause(c.estimate(bytes)); err != nil {
 		return fmt.Errorf("%d MiB could not be copied ahead: %w", bytes>>20, err)
 	}
-	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: pt.alone && pt.twin == nil}, now); err != nil {
+	if err := c.copy(context.Background(), pt, source{mem: pt.mem, live: pt.space, alone: pt.alone && pt.twin == nil, stopped: p}, now); err != nil {
 		return err
 	}
 	return pt.checkCopied(pt.pagemap, now.Intersect(pt.lent))

@@ -142,7 +142,7 @@ func (c *Pending) compareFilePages() error {
 	err = c.eachPart(func(i int, pt *part) error {
 		own := less(now[i].pages, shared[i].pages())
 		c.hashed.Add(own.Len())
-		return now[i].read(source{mem: pt.mem, live: pt.space, alone: pt.alone}, own)
+		return now[i].read(source{mem: pt.mem, live: pt.space, alone: pt.alone, stopped: pt.proc}, own)
 	})
 	if err != nil {
 		return err

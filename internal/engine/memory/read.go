@@ -2,11 +2,14 @@ package memory
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/host/stage"
 )
 
@@ -18,6 +21,8 @@ type source struct {
 	live *space
 	// alone says that no other address space can share its pages.
 	alone bool
+	// stopped is the process, if it is stopped. On some kernels only its tracer can read the pages that it may not read itself.
+	stopped io.ReaderAt
 }
 
 // A reader fills places from a source, with zeros where it cannot.
@@ -83,10 +88,14 @@ func (s *space) owns(places []stage.Place) bool {
 
 func (r *reader) readFile(to []byte, off uint64) {
 	for len(to) > 0 && r.err == nil {
-		n, err := unix.Pread(r.mem, to, int64(off))
+		n, err := hostproc.ReadMem(r.mem, to, int64(off))
+		if err == unix.EIO && r.stopped != nil {
+			n, err = r.stopped.ReadAt(to, int64(off))
+		}
 		switch {
 		case err == unix.EINTR:
-		case err == unix.EIO:
+		case errors.Is(err, unix.EIO) && n > 0: // The next round meets the page at fault.
+		case errors.Is(err, unix.EIO):
 			n, r.unread = page.Size, r.unread.Append(page.Range{Start: off, End: off + page.Size})
 			clear(to[:n])
 		case err != nil:

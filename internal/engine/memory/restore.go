@@ -373,7 +373,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	}
 	if err == nil {
 		s.filePages = newDigests(inFiles)
-		err = s.filePages.read(source{mem: s.mem, live: s}, inFiles)
+		err = s.filePages.read(source{mem: s.mem, live: s, stopped: r.proc}, inFiles)
 	}
 	return err
 }

@@ -220,7 +220,7 @@ func (c *Pending) drain(ctx context.Context, pt *part) error {
 	defer unix.Close(pagemap)
 	var done uint64
 	for slice := range pages.Batches(page.Ceil(uint64(c.tracker.allowance / 8))) {
-		if err := c.copy(ctx, pt, source{mem: tw.mem}, slice); err != nil {
+		if err := c.copy(ctx, pt, source{mem: tw.mem, stopped: tw.proc}, slice); err != nil {
 			return errors.Join(tw.check(), err)
 		}
 		end := slice[len(slice)-1].End

@@ -129,7 +129,7 @@ func (s *stopper) borrow(l *loan) error {
 		stray, err = l.inspect(stray)
 	}
 	if err == nil { // Only now is it sure not to be in the middle of an exec.
-		err = errors.Join(l.writeParking(), t.abortRseq())
+		err = errors.Join(l.pokeParking(), t.abortRseq())
 	}
 	if err == nil { // It may have changed its user on the way.
 		err = l.checkReturnable()

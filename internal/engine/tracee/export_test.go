@@ -84,6 +84,7 @@ func RefuseAndEnd(tid pidns.HostPID) error {
 			return
 		}
 		tr := &tracer{group: &Group{}, port: ptrace.Direct{}}
+		tr.runner.Store(int64(unix.Gettid()))
 		c := &intercepted{Thread: &Thread{Tid: tid, tracer: tr}}
 		next := func(op int) error {
 			return cmp.Or(c.ptrace(op, 0), unix.Waitid(unix.P_PID, int(tid), nil, unix.WSTOPPED|unix.WALL, nil))

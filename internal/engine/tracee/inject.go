@@ -228,15 +228,22 @@ func (t *Thread) divert(p *amd64.Program, entry uint64, run func() error) error 
 
 // pointAt writes the program, and has the thread go on from entry with no signal let in.
 func (t *Thread) pointAt(p *amd64.Program, entry uint64) error {
-	if err := t.Process.install(p); err != nil {
+	var list []ptrace.Operation
+	if t.Process.group.astray.Load() {
+		return errAstray
+	} else if p.Base == t.Process.space.niche { // The write must be forced, and so shares the jump's exchange with the tracer.
+		list = append(list, t.operation(ptrace.OpWrite, uintptr(p.Base), p.Text))
+	} else if err := t.Process.install(p); err != nil {
 		return err
 	}
-	return t.tracer.ask(t.jumping(nil, entry, p.End)...)
+	return t.tracer.ask(t.jumping(list, entry, p.End)...)
 }
+
+var errAstray = fmt.Errorf("an earlier call has not returned: %w", obstacle.Busy)
 
 func (p *Process) install(code *amd64.Program) error {
 	if p.group.astray.Load() {
-		return fmt.Errorf("an earlier call has not returned: %w", obstacle.Busy)
+		return errAstray
 	}
 	_, err := p.WriteAt(code.Text, int64(code.Base))
 	return err

@@ -355,7 +355,7 @@ func (e *interceptor) admit(c *intercepted) error {
 // loopOf returns the address of the parking code in a thread's process, or 0 if that has no room for it or is ending.
 func (e *interceptor) loopOf(c *intercepted) uint64 {
 	if e.loops[c.pid] == 0 {
-		p := newProcess(e.group, c.pid, []*Thread{{Tid: c.Tid}}, newSpace(c.Tid))
+		p := newProcess(e.group, c.pid, []*Thread{{Tid: c.Tid, tracer: e.tracer, state: stopped}}, newSpace(c.Tid))
 		defer p.close()
 		if loop, err := p.writeParking(); err == nil {
 			e.loops[c.pid] = loop

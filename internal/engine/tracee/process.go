@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 )
 
 // A Process is a stopped process. Goroutines may share it.
@@ -86,12 +87,12 @@ func (p *Process) Run(calls ...inject.Call) error { return p.Caller().Run(calls.
 
 // ReadAt reads the process's memory, whatever its protection.
 func (p *Process) ReadAt(b []byte, addr int64) (int, error) {
-	return p.space.transfer(unix.Pread, b, addr)
+	return p.transfer(hostproc.ReadMem, ptrace.OpRead, b, addr)
 }
 
 // WriteAt writes the process's private memory, whatever its protection.
 func (p *Process) WriteAt(b []byte, addr int64) (int, error) {
-	return p.space.transfer(unix.Pwrite, b, addr)
+	return p.transfer(hostproc.WriteMem, ptrace.OpWrite, b, addr)
 }
 
 // Reserved returns the scratch memory that is mapped into the process now. It is not

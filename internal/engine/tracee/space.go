@@ -60,15 +60,19 @@ func (s *space) drop() {
 	}
 }
 
-func (s *space) transfer(op func(int, []byte, int64) (int, error), b []byte, addr int64) (done int, err error) {
+// transfer uses the mem file with plain, and has the tracer make the request forced where the kernel refuses that.
+func (p *Process) transfer(plain func(int, []byte, int64) (int, error), forced int, b []byte, addr int64) (done int, err error) {
+	s := p.space
 	if s.users.Load() == 0 {
 		return 0, errReleased
 	}
 	fd, err := s.mem()
 	for err == nil && done < len(b) {
 		var n int
-		if n, err = op(fd, b[done:], addr+int64(done)); n == 0 {
+		if n, err = plain(fd, b[done:], addr+int64(done)); n == 0 {
 			err = hostproc.ErrGone
+		} else if errors.Is(err, unix.EIO) {
+			n, err = p.force(forced, b[done:], addr+int64(done))
 		}
 		done += max(n, 0)
 	}

@@ -16,7 +16,7 @@ const HeaderSize, LargestBuffer, LargestMessage = 5 * 8, 32 << 10, 64 << 10
 // read returns how much of a buffer of that size a request reads.
 func (r Request) read(size int) int {
 	switch r.Op {
-	case unix.PTRACE_GETREGS, unix.PTRACE_GETREGSET, unix.PTRACE_SECCOMP_GET_FILTER:
+	case OpRead, unix.PTRACE_GETREGS, unix.PTRACE_GETREGSET, unix.PTRACE_SECCOMP_GET_FILTER:
 		return 0
 	}
 	return size
@@ -25,9 +25,9 @@ func (r Request) read(size int) int {
 // written returns how much of a buffer of that size a request with that result has written.
 func (r Request) written(size, result int) int {
 	switch r.Op {
-	case OpDivert, unix.PTRACE_SETREGS, unix.PTRACE_SETREGSET, unix.PTRACE_SETSIGMASK:
+	case OpWrite, OpDivert, unix.PTRACE_SETREGS, unix.PTRACE_SETREGSET, unix.PTRACE_SETSIGMASK:
 		return 0
-	case unix.PTRACE_GETREGSET:
+	case OpRead, unix.PTRACE_GETREGSET:
 		return result
 	case unix.PTRACE_SECCOMP_GET_FILTER:
 		return 8 * result

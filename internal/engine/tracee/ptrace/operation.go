@@ -40,6 +40,9 @@ const (
 	OpRest
 	// OpEnd ends the tracer, and has no reply.
 	OpEnd
+	// OpRead and OpWrite use tid's memory at addr, whatever its protection. They return the count of bytes, which may be short.
+	OpRead
+	OpWrite
 )
 
 // An exchange with the ptrace server costs several times as much as a request. So the steps for one

@@ -29,6 +29,8 @@ func MakeRequest(r Request, buf []byte) (result int, err error) {
 		}
 	}
 	switch {
+	case r.Op == OpRead || r.Op == OpWrite:
+		return accessMemory(r, buf)
 	case r.Op == OpWait:
 		_, _, errno = unix.RawSyscall6(unix.SYS_WAITID, unix.P_PID, tid, uintptr(unsafe.Pointer(&buf[0])), r.Data, 0, 0)
 	case r.Op == unix.PTRACE_GETREGSET || r.Op == unix.PTRACE_SETREGSET:
