@@ -50,3 +50,20 @@ Six loops of bubblewrap wrote 4.9 GB through a disk of 600 MiB in 30 s, beside m
 | Debian's 6.12 under systemd | The worker's mount is shared there, so its clone was too, and `pivot_root` failed with `EINVAL`. The test machine has no shared mounts; `TestATmpfsIsPrivateOnAHostWhoseMountsAreShared` makes one |
 
 That kernel keeps the list of mounts as a ring. Removal was tested there without a restore.
+
+## Attempt to break it
+
+No live file was removed. Each figure is from one or two runs on busy cores.
+
+| Tried | Outcome |
+|---|---|
+| A tmpfs whose sandbox has ended, held only by a directory, an `O_PATH` descriptor, a working directory, a mapping, an executable, a deleted file or directory, an `O_TMPFILE`, a FIFO, a lock or a descriptor in flight; and a socket, a watch or a Landlock rule in one. Each went through three moves, a restart of the worker and a death | All were saved, and the held files stayed. `TestAMappingOrAMessageKeepsATmpfsThroughARestoreOnAFullVolume` keeps three of them |
+| A namespace that only a descriptor holds | Its checkpoints are refused, as the manual says. The files stayed |
+| To starve the collector: 20 live sandboxes beside six loops of bubblewrap, or 8 beside four tight loops of `unshare` | The disk never held more than 21 MiB, with commands that wrote 1 or 10 MiB each |
+| 300 MiB in 19,000 files, removed just after a failover while the worker fetched at 10 Mbit/s | The first checkpoint took 10.6 s, and the next four 1 to 1.8 s. The actor's output stalled twice, for under 2 s |
+| Real tmpfs mounts that the released version 6 had made: moves to and fro in a mixed cluster, a death, a fork, a resume and a rollback | Whole, and still real |
+| SQLite in a fork beside its parent | Its connections stayed apart |
+| Codex, sandbox-runtime and Chromium with its sandbox, through 3 deaths and 6 moves; six other programs in bubblewrap, through 2 and 4 | No checkpoint failed |
+
+**What ordinary programs lose.** 1,000 commits of SQLite took 1.5 s, against 0.2 to 0.3 s in a real tmpfs, and writing 500 MiB took 0.8 s against 0.4 s. The default disk is four times the default memory, so there is more room than before.
+A fork beside its parent is refused for a POSIX lock that is not SQLite's, as it is for one in the actor's own `/tmp`. With a real tmpfs that fork ran under another device number, which can lose writes. So the change stays.

@@ -22,3 +22,7 @@
 **Left.** `optmem_max` is not saved. A socket with more groups than its usual value allows, over 2,000, is refused by the trial. The trial's tests now use that state, since their old one restores.
 
 **Tests.** `TestLostRights/queue_limits` and `limits_put_back` in `engine/nest`. `TestACutThatCannotBeRestoredIsRefused` now adds one group to a cut that has passed.
+
+## Attempt to break it
+
+The exact counts cost a trial only at each new highest count. A server in bubblewrap with 100 clients, a varying backlog and a busy datagram socket was tried 9 times in its first 109 generations.

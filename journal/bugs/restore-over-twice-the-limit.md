@@ -57,3 +57,7 @@ That family fits, and is far commoner than one that does not, so the change was 
 Pauses go on reading them until a cut needs no weighing. So a pool that keeps changing is paused once more at first, as before, and is then weighed as each pause found it.
 
 **Tests.** `TestAFamilyThatKeepsEndingIsWeighedAsItsPauseFoundIt` replaces the known test, and its family really begins again after each pause. `TestAPoolThatKeepsChangingIsSaved` guards the ordinary case.
+
+## Attempt to break it
+
+A Python parent of 128 MiB, under a limit of 256, replaced the oldest of 24 children every 30 ms. All 11 requested checkpoints passed, and so did a move and a failover.

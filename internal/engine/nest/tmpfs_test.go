@@ -122,3 +122,31 @@ echo new >/mnt/file; echo nested; read a; echo $(cat file /mnt/file; stat -fc %T
 	out.Send("\n")
 	out.Expect("old new tmpfs ext2/ext3\n")
 }
+
+// A restore that opened one of these through another mount would leave its directory to the collector.
+func TestAMappingOrAMessageKeepsATmpfsThroughARestoreOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	newActor(t) // It skips the test on a host without sandboxes.
+	a := enginetest.NewOnDisk(t, 64<<20)
+	out := a.Start("unshare", "-Urm", "python3", "-uc", `import ctypes, os, socket
+libc, (sender, receiver) = ctypes.CDLL(None), socket.socketpair()
+def detached(use):
+    assert libc.mount(b"none", b"/mnt", b"tmpfs", 0, None) == 0
+    fd = os.open("/mnt/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"kept"); use(fd); os.close(fd)
+    assert libc.umount2(b"/mnt", 2) == 0
+detached(lambda fd: libc.mmap(None, 4096, 1, 1, fd, 0))
+detached(lambda fd: socket.send_fds(sender, [b"x"], [fd]))
+detached(lambda fd: (os.unlink("/mnt/file"), os.dup2(fd, 99)))
+detached(lambda fd: os.dup2(fd, 98))
+os.system("cat /dev/zero >/app/all")
+input("ready\n"); os.close(98); input()
+assert "/file\n" in open("/proc/self/maps").read()
+assert os.fstat(socket.recv_fds(receiver, 1, 1)[1][0]).st_nlink == 1 and os.pread(99, 9, 0) == b"kept"`)
+	out.Expect("ready\n")
+	a.Move()
+	a.Move()
+	out.Send("\n")
+	awaitTmpfsDirs(t, a, 3)
+	out.Send("\n")
+	out.Succeed()
+}
