@@ -96,7 +96,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		c.tasks.Confirm()
 		err = c.crossCheck(p, k)
 	}
-	if k.CPU = featuresFor(p.Procs); err == nil {
+	if k.CPU = LocalCPU(); err == nil {
 		c.keepProcessor(&k.state)
 	}
 	k.Sessions = slices.Collect(maps.Values(slots))

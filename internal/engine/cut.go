@@ -66,7 +66,8 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	defer t.checkpointing.Unlock()
 	bound, cancel := t.bound(ctx)
 	defer cancel()
-	checkpoint := t.policy.Begin(policy.Request{Hold: o.Hold, Routine: o.Routine, MayBeLong: o.MayBeLong, OneBurst: o.After == nil})
+	checkpoint := t.policy.Begin(policy.Request{Hold: o.Hold, Routine: o.Routine, MayBeLong: o.MayBeLong, OneBurst: o.After == nil,
+		BoundToVDSO: !memory.CallsOutliveVDSO()})
 	var (
 		c    *cutter // Nil between bursts.
 		cut  *Cut

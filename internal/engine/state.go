@@ -107,14 +107,7 @@ func (s *state) neededFeatures() Features {
 	return f
 }
 
-// featuresFor returns what a stopped tree needs of another host.
-func featuresFor(procs []*tracee.Process) Features {
-	f := LocalCPU()
-	f.Inside = insideVDSO(procs) != nil
-	return f
-}
-
-// insideVDSO returns a thread that was stopped there, or nil.
+// insideVDSO returns a thread that was stopped inside the vDSO, or nil.
 func insideVDSO(procs []*tracee.Process) *tracee.Thread {
 	for _, p := range procs {
 		if i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.InVDSO }); i >= 0 {

@@ -36,15 +36,10 @@ func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
 	}
 	inside := 0
 	for range 40 {
-		cut := a.Cut()
-		found := inVDSO(cut.State)
-		if found {
+		if inVDSO(a.Cut().State) {
 			inside++
 		}
-		if found && !cut.Needs.Inside {
-			t.Error("a cut inside the vDSO claims to fit any kernel")
-		}
-		if held := a.Hold(); held.Needs.Inside || inVDSO(held.State) {
+		if inVDSO(a.Hold().State) {
 			t.Error("a held cut is inside the vDSO")
 		}
 		must(t, a.Tree.Resume())

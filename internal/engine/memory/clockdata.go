@@ -25,7 +25,13 @@ const (
 	tableAlignment = 64
 	// namespaceMode is the mode of a table of offsets, whose count is always odd.
 	namespaceMode = math.MaxInt32
+	// noGeneration is what a stand-in has for the generation of the kernel's random numbers. A restore wipes the state of a getrandom
+	// that is under way, which notices only if the generation is not zero. Where a table's count lies there, it is even and has no mode.
+	noGeneration = math.MaxUint32 - 1
 )
+
+// generationPlaces are where that lies in a page: at the start of its own from Linux 6.15, and behind the clocks before.
+var generationPlaces = []int{0, 640}
 
 // ClockData is what the vDSO's data held at a cut. With it, a stand-in finishes a call that was under way as the old host would have.
 type ClockData struct {
@@ -84,7 +90,7 @@ func copyOwnPage(address uint64) ([]byte, error) {
 	return data, errors.Join(err, unix.Close(ends[0]), unix.Close(ends[1]))
 }
 
-// pages returns size bytes of data for a stand-in. The host's tables have a count of 0 and no mode, so a reading
+// pages returns size bytes of data for a stand-in. The host's tables have no mode and a count that no reading has seen, so a reading
 // that has yet to check its count starts again. A fine one then makes the system call, and any other gets the time of the cut.
 func (d *ClockData) pages(size uint64) []byte {
 	offsets, host := make([]byte, page.Size), make([]byte, page.Size)
@@ -99,6 +105,9 @@ func (d *ClockData) pages(size uint64) []byte {
 		set(offsets, place, d.MonotonicOffset)
 	}
 	set(offsets, at(unix.CLOCK_BOOTTIME), d.BoottimeOffset)
+	for _, place := range generationPlaces {
+		copy(host[place:], amd64.Words(noGeneration))
+	}
 	set(host, at(unix.CLOCK_REALTIME), d.Wall)
 	set(host, at(unix.CLOCK_REALTIME_COARSE), d.Wall)
 	set(host, at(unix.CLOCK_MONOTONIC_COARSE), d.Monotonic-d.MonotonicOffset)

@@ -1,6 +1,7 @@
 package memory_test
 
 import (
+	"bytes"
 	"debug/elf"
 	"maps"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
@@ -66,7 +68,7 @@ func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
 		t.Run(strconv.Itoa(clock), func(t *testing.T) {
 			t.Parallel()
 			for _, holder := range []string{"job", "handler"} {
-				interruptReadings(t, clock, holder, func(s *memory.State) { s.VDSO[elf.EI_PAD]++ })
+				interruptReadings(t, clock, holder, anotherVDSO)
 			}
 		})
 	}
@@ -74,12 +76,66 @@ func TestAClockReadingIsFinishedOnAKernelWithAnotherVDSO(t *testing.T) {
 
 // interruptReadings restores a reading of a clock at each of its instructions, from a state that change has seen.
 func interruptReadings(t *testing.T, clock int, holder string, change func(*memory.State)) {
+	interrupt(t, change, "../testdata/stopped_vdso.c", strconv.Itoa(clock), holder)
+}
+
+func anotherVDSO(s *memory.State) { s.VDSO[elf.EI_PAD]++ }
+
+func interrupt(t *testing.T, change func(*memory.State), source string, args ...string) {
 	a := enginetest.New(t)
-	out := a.StartC("../testdata/stopped_vdso.c", strconv.Itoa(clock), holder)
+	out := a.StartC(source, args...)
 	out.Expect("<<stopped>>")
 	a.Cut()
 	enginetest.Rewrite(a, "Memory", change)
 	a.Failover()
 	out.Send("\n")
 	out.Succeed()
+}
+
+func TestACutInsideTheVDSOFitsAPatchedKernel(t *testing.T) {
+	t.Parallel()
+	if !memory.CallsOutliveVDSO() {
+		t.Error("no other kernel could finish a call in this one's vDSO")
+	}
+	a := enginetest.New(t)
+	out := a.StartC("../testdata/stopped_vdso.c", strconv.Itoa(unix.CLOCK_MONOTONIC))
+	out.Expect("<<stopped>>")
+	patched := engine.LocalCPU()
+	patched.Build = "another"
+	if missing := a.Cut().Needs.Missing(patched); missing != nil {
+		t.Errorf("it lacks %q", missing)
+	}
+}
+
+func TestAVDSOWithOtherNotesNeedsNoStandIn(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.Start("python3", "-uc", `
+place = lambda: [line for line in open("/proc/self/maps") if "[vdso]" in line]
+before = place()
+input("ready")
+assert place() == before`)
+	out.Expect("ready")
+	a.Hold()
+	enginetest.Rewrite(a, "Memory", func(s *memory.State) {
+		f, err := elf.NewFile(bytes.NewReader(s.VDSO))
+		check(t, err)
+		notes := f.Section(".note")
+		s.VDSO[notes.Offset+notes.Size-1]++
+	})
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
+}
+
+func TestRandomBytesThatARestoreInterruptsAreRandom(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*memory.State){"same vDSO": func(*memory.State) {}, "another": anotherVDSO} {
+		for _, holder := range []string{"job", "handler"} {
+			t.Run(name+"/"+holder, func(t *testing.T) {
+				t.Parallel()
+				interrupt(t, change, "../testdata/stopped_random.c", holder)
+			})
+		}
+	}
 }

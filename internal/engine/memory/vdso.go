@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -49,12 +50,43 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
 		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
 	})
-	if sameShape && bytes.Equal(image, own) && !needsOldData(r.ReturnPoints[r.Space], saved[code].Start, image) {
+	if sameShape && sameCode(image, own) && !needsOldData(r.ReturnPoints[r.Space], saved[code].Start, image) {
 		r.sameVDSO = saved
 		return r.moveVDSO(kernels, saved[0].Start, saved[code].Prot)
 	}
 	return r.standIn(saved, image, kernels, own)
 }
+
+// sameCode reports whether two images differ in their notes at most. Those name the kernel's build, so every patch changes them.
+func sameCode(a, b []byte) bool {
+	return bytes.Equal(a, b) || bytes.Equal(withoutNotes(a), withoutNotes(b))
+}
+
+func withoutNotes(image []byte) []byte {
+	f, err := elf.NewFile(bytes.NewReader(image))
+	if err != nil {
+		return image
+	}
+	image = bytes.Clone(image)
+	for _, p := range f.Progs {
+		if size := uint64(len(image)); p.Type == elf.PT_NOTE && p.Off <= size && p.Filesz <= size-p.Off {
+			clear(image[p.Off:][:p.Filesz])
+		}
+	}
+	return image
+}
+
+// CallsOutliveVDSO reports whether any kernel can finish a call that a cut finds inside this one's vDSO.
+func CallsOutliveVDSO() bool { return callsOutliveVDSO() }
+
+var callsOutliveVDSO = sync.OnceValue(func() bool {
+	image, err := tracee.VDSO()
+	if err != nil {
+		return false
+	}
+	_, covered, err := redirect(image, 0, image, 0)
+	return err == nil && len(covered) == 0 && hostClockLayout().First != 0
+})
 
 // standInForFrames puts a stand-in in the place of this kernel's vDSO after all, if a frame in the pages that have been loaded needs one.
 func (r *restorer) standInForFrames(image []byte) error {
@@ -216,7 +248,7 @@ func redirect(image []byte, from uint64, target []byte, to uint64) (patched []by
 		if code := append(undo, leave(stub+uint64(len(undo)))...); known && stub+uint64(len(code)) <= uint64(len(image)) {
 			copy(patched[offset+uint64(at):], detour.Branch(detour.Jump, offset+uint64(at), stub))
 			stub += uint64(copy(patched[stub:], code))
-		} else {
+		} else if !selfContained(name) {
 			size := uint64(copy(patched[offset:], leave(offset)))
 			covered = covered.Union(page.Ranges{{Start: from + offset + 1, End: from + offset + size}})
 		}

@@ -131,7 +131,7 @@ func (c *Checkpoint) planAttempt(now time.Time) Plan {
 		c.burst.began = now
 	}
 	r, waste, spent := c.request, &c.policy.waste, now.Sub(c.burst.began)
-	c.attempt = attempt{avoidsVDSO: !r.Routine && spent < vdsoTime || r.Hold && spent < heldVDSOTime, probe: r.Routine && waste.probes(now)}
+	c.attempt = attempt{avoidsVDSO: (!r.Routine || r.BoundToVDSO) && spent < vdsoTime || r.Hold && spent < heldVDSOTime, probe: r.Routine && waste.probes(now)}
 	lastResort := c.burst.mayBeLong && pauseWasLong(waste.last)
 	switch wait := waste.wait(now); {
 	case wait == 0, !r.Routine, lastResort, c.attempt.probe:

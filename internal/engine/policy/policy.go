@@ -33,6 +33,8 @@ type Request struct {
 	MayBeLong bool
 	// OneBurst is for a caller that cannot undo what an attempt has marked.
 	OneBurst bool
+	// BoundToVDSO says that a thread inside this kernel's vDSO could go on with no other, so even a routine checkpoint waits for it to leave.
+	BoundToVDSO bool
 }
 
 // An Action is what a plan tells the caller to do.

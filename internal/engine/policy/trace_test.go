@@ -53,7 +53,8 @@ func (tr *trace) run(t *testing.T, d *datadriven.TestData) string {
 		var after time.Duration
 		d.MaybeScanArgs(t, "after", &after)
 		tr.now, tr.calledOff = tr.now.Add(after), false
-		tr.checkpoint = tr.policy.Begin(Request{Hold: d.HasArg("hold"), Routine: d.HasArg("routine"), MayBeLong: d.HasArg("may-be-long"), OneBurst: d.HasArg("one-burst")})
+		tr.checkpoint = tr.policy.Begin(Request{Hold: d.HasArg("hold"), Routine: d.HasArg("routine"), MayBeLong: d.HasArg("may-be-long"), OneBurst: d.HasArg("one-burst"),
+			BoundToVDSO: d.HasArg("bound-to-vdso")})
 		tr.advance(Outcome{})
 	case "attempt":
 		times := 1

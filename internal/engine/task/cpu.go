@@ -30,8 +30,6 @@ type Features struct {
 	VDSO []string `json:"vdso,omitempty" cbor:",omitempty"`
 	// Build tells one vDSO from another. A host that gives none is not judged by its vDSO.
 	Build string `json:"vdso_build,omitempty" cbor:",omitempty"`
-	// Inside says that a thread was stopped in the middle of the vDSO, and so needs that very build.
-	Inside bool `json:"inside_vdso,omitempty" cbor:",omitempty"`
 	// CanFault says that the host can have CPUID raise SIGSEGV, and Faults that a thread has asked for that.
 	// They are apart since a host's own features stand for the needs of an actor that has yet to tell them.
 	CanFault bool `json:"can_fault,omitempty" cbor:"-"`
@@ -65,9 +63,6 @@ func (f Features) Missing(have Features) (missing []string) {
 		if !slices.Contains(have.VDSO, name) {
 			missing = append(missing, name)
 		}
-	}
-	if f.Inside && f.Build != have.Build {
-		missing = append(missing, "the vDSO "+f.Build+", in which a thread was stopped")
 	}
 	return missing
 }

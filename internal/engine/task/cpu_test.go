@@ -46,15 +46,12 @@ func TestMissingNamesWhatTheTargetLacks(t *testing.T) {
 
 func TestMissingNamesWhatAnotherVDSOLacks(t *testing.T) {
 	newer, older := Features{VDSO: []string{"__vdso_new"}, Build: "b"}, Features{Build: "a"}
-	inside := Features{Build: "a", Inside: true}
 	for _, c := range []struct {
 		need, have Features
 		want       []string
 	}{
 		{older, newer, nil},
 		{newer, older, []string{"__vdso_new"}},
-		{inside, older, nil},
-		{inside, newer, []string{"the vDSO a, in which a thread was stopped"}},
 		{newer, Features{}, nil},
 	} {
 		if got := c.need.Missing(c.have); !slices.Equal(got, c.want) {
