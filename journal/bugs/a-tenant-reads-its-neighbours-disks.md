@@ -24,3 +24,12 @@ An older actor that holds such a file is restored as on a host that lacks it. Pr
 Untried: build the proc and its covers in a namespace of the worker's, have a copy into another user namespace lock them, and move that tree into the sandbox.
 
 **Tests.** `TestAnActorSeesNoBlockDevice` fails without the fix. `sandbox-reads-diskstats.sh` shows what is left.
+
+## Attempt to break it
+
+`lsblk`, `df`, `findmnt`, `vmstat`, `top`, `lscpu`, `find /sys`, Java, Node and psutil's partitions and usage all work under the covers.
+
+`psutil.disk_io_counters()` gave `None`, so a program that read its `read_bytes` crashed where it had worked. psutil adds up the lines of `diskstats` whose device is in `/sys/block`.
+Both now have one idle `ram0` of size 0, which `lsblk` passes over. The actor's own volume would be truer, but its number and counts change at a restore.
+
+`TestKernelFilesThatAreGone` failed on the new mode of `/proc/fs/ext4/loopN`, since the engine's tests have no covers. It now opens that directory of its own neighbour.

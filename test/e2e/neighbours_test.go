@@ -11,12 +11,12 @@ import (
 func TestAnActorSeesNoBlockDevice(t *testing.T) {
 	t.Parallel()
 	const (
-		look    = `find /sys /proc/fs -name 'loop[0-9]*' -o -name '7:*' ! -path '/sys/dev/char/*' 2>/dev/null; cat /proc/diskstats /proc/partitions`
+		look    = `find /sys /proc/fs -name 'loop[0-9]*' -o -name '7:*' ! -path '/sys/dev/char/*' 2>/dev/null; grep -vxE '1 0 ram0( 0)+' /proc/diskstats; cat /proc/partitions`
 		uncover = `umount -l /sys/block /sys/devices/virtual/block /proc/diskstats 2>/dev/null; `
 		ownExt4 = `cd /proc/fs/ext4; d=loop$(stat -c %Ld /); test -d $d || echo no $d; cat $d/mb_groups 2>/dev/null; true`
 	)
 	c := localtest.Start(t, "--workers", "2")
-	c.Run("run", "--name", "a", "--", "sh", "-c", "cd /sys/block; exec sleep infinity 3</proc/diskstats 4</sys/fs/ext4 5</proc/fs/ext4")
+	c.Run("run", "--name", "a", "--", "sh", "-c", "cd /sys/block; exec sleep infinity 3</proc/diskstats 4</sys/fs/ext4 5</proc/fs/ext4 6<ram0/stat")
 	for _, when := range []string{"at first", "after a move"} {
 		for _, command := range [][]string{
 			{"sh", "-c", look},
@@ -27,6 +27,8 @@ func TestAnActorSeesNoBlockDevice(t *testing.T) {
 				t.Errorf("%s, %q shows %.200s", when, command, got)
 			}
 		}
+		// psutil adds up the lines whose device is in /sys/block, and has no totals without one.
+		c.Run("exec", "a", "--", "sh", "-c", `read -r _ _ name _ </proc/diskstats && test -d "/sys/block/$name"`)
 		c.Run("move", "a")
 	}
 }

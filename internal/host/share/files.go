@@ -36,7 +36,7 @@ func (l Limits) processors(host int) int {
 var Covers = map[string]string{"meminfo": "/proc/meminfo", "cpuinfo": "/proc/cpuinfo", "stat": "/proc/stat", "online": "/sys/devices/system/cpu/online"}
 
 // BlankFiles and BlankDirs are where the kernel tells of the host's block devices, and so of every actor's id, disk and writes.
-// An actor sees them empty. Each has a stand-in of its own, by which a cut tells the mounts apart.
+// An actor sees them empty, but for [idleDisk]. Each has a stand-in of its own, by which a cut tells the mounts apart.
 var (
 	BlankFiles = []string{"/proc/diskstats", "/proc/partitions"}
 	BlankDirs  = []string{
@@ -49,6 +49,18 @@ const blanks = "blank"
 
 // Blank returns the name of the stand-in that [Table.Write] makes for one of those.
 func Blank(path string) string { return blanks + "/" + strings.ReplaceAll(path[1:], "/", "-") }
+
+// idleDisk is a RAM disk without a size, which tools pass over. Without any disk, psutil gives None in place of its totals.
+const idleDisk = "ram0"
+
+func idleDiskFiles() files {
+	dir, counts := Blank("/sys/block")+"/"+idleDisk, strings.TrimSpace(strings.Repeat("0 ", 17))
+	return files{
+		Blank("/proc/diskstats"): line(1, 0, idleDisk, counts),
+		dir + "/stat":            line(counts), dir + "/dev": line("1:0"),
+		dir + "/size": line(0), dir + "/removable": line(0), dir + "/ro": line(0),
+	}
+}
 
 // CgroupDir stands for /sys/fs/cgroup. It has the files of both versions, since an actor moves between hosts of either.
 const CgroupDir = "cgroup"
@@ -76,6 +88,8 @@ func (t *Table) Write(dir string, l Limits) error {
 	for _, path := range BlankFiles {
 		all[Blank(path)] = nil
 	}
+	maps.Copy(all, idleDiskFiles())
+	dirs = append(dirs, filepath.Join(dir, Blank("/sys/block"), idleDisk))
 	for _, name := range Controllers {
 		dirs = append(dirs, filepath.Join(dir, CgroupDir, name))
 	}
