@@ -103,8 +103,12 @@ func (t *Thread) note(e ptrace.Event, err error) (ptrace.Event, error) {
 	case e.IsExit():
 		t.state = ended
 	case e.IsTrap():
-		if t.jobStop = unix.Signal(e.Status & 0xff); t.jobStop == unix.SIGTRAP {
-			t.jobStop = 0
+		stop := unix.Signal(e.Status & 0xff)
+		if stop == unix.SIGTRAP {
+			stop = 0
+		}
+		if stop != t.jobStop { // An idle tracer notes the same stop again while a capture reads the field.
+			t.jobStop = stop
 		}
 		t.jobMoved = t.jobMoved || t.state == stopped && t.jobStop != t.JobStop
 	}
