@@ -177,6 +177,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The manual, as a newcomer meets it](manual.md)
 - [E2B's protocol](e2b.md)
 - [The reference worker](reference-worker.md)
+- [A real actor before a worker is ready](self-test.md)
 - [Figures of the second release](second-release-figures.md)
 - [Figures of version 5](version-5-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)

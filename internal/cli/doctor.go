@@ -15,8 +15,8 @@ import (
 func (a *app) doctor() *cobra.Command {
 	return &cobra.Command{
 		Use: "doctor", Short: "Check what this host lacks to run actors", Args: arguments(0, 0),
-		RunE: func(*cobra.Command, []string) error {
-			results := doctor.Run()
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			results := doctor.RunWithActor(cmd.Context())
 			return errors.Join(needs(results), a.report(results, func(w io.Writer) {
 				for _, r := range results {
 					switch {
@@ -37,7 +37,7 @@ func (a *app) doctor() *cobra.Command {
 func needs(results []doctor.Result) error {
 	var list string
 	for _, r := range results {
-		if !r.OK && !r.Optional {
+		if r.Fails() {
 			list += fmt.Sprintf("\n  %s: %s\n    remedy: %s", r.Name, r.Problem, r.Remedy)
 		}
 	}

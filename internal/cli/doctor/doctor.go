@@ -4,9 +4,11 @@ package doctor
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/stet-run/stet/internal/engine/fds"
@@ -15,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/selftest"
 )
 
 // A Result is the outcome of one check.
@@ -87,8 +90,29 @@ func CheckSaving() error {
 	return nil
 }
 
-// Run makes every check.
-func Run() []Result {
+// Run checks each facility by itself.
+func Run() []Result { return run(checks) }
+
+// RunWithActor follows those checks with a real actor, as a worker does when it starts. That is left out while something is missing.
+func RunWithActor(ctx context.Context) []Result {
+	results := Run()
+	if slices.ContainsFunc(results, Result.Fails) {
+		return results
+	}
+	try := func() error {
+		dir, err := os.MkdirTemp("", "stet-doctor-")
+		if err != nil {
+			return err
+		}
+		return errors.Join(selftest.Run(ctx, dir), os.Remove(dir))
+	}
+	return append(results, run([]check{{"a real actor", try, "use another kernel, and report this"}})...)
+}
+
+// Fails reports whether no actor can run without it.
+func (r Result) Fails() bool { return !r.OK && !r.Optional }
+
+func run(checks []check) []Result {
 	results := make([]Result, len(checks))
 	var wg sync.WaitGroup
 	for i, c := range checks {

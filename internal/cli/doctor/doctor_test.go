@@ -19,8 +19,12 @@ func TestMain(m *testing.M) {
 }
 
 func TestAHostThatRunsTheTestsLacksNothing(t *testing.T) {
-	for _, r := range Run() {
-		if !r.OK && !r.Optional {
+	results := RunWithActor(t.Context())
+	if len(results) != len(checks)+1 {
+		t.Error("no actor was tried")
+	}
+	for _, r := range results {
+		if r.Fails() {
 			t.Errorf("%s: %s; %s", r.Name, r.Problem, r.Remedy)
 		}
 	}

@@ -199,7 +199,10 @@ func OpenHost(config Config) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }
+// ActorsDir returns where a worker with that directory keeps its actors. [Host.Recover] clears away whatever does not run there.
+func ActorsDir(dir string) string { return filepath.Join(dir, "actors") }
+
+func (h *Host) actorsDir() string { return ActorsDir(h.config.Dir) }
 
 // Recover returns the instances that outlived the last worker, and begins to clear away the
 // remains of all others. Each needs Thaw and Open before it commits again.

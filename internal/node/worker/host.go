@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/engine"
@@ -21,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/selftest"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -121,7 +124,7 @@ func lockDir(dir string, patience time.Duration) (*os.File, error) {
 	}
 }
 
-func openHost(c Config) (_ *realHost, err error) {
+func openHost(ctx context.Context, c Config) (_ *realHost, err error) {
 	h := &realHost{}
 	defer func() {
 		if err != nil {
@@ -140,6 +143,12 @@ func openHost(c Config) (_ *realHost, err error) {
 	}
 	if h.Fence, err = fence.Open(filepath.Join(c.Dir, "fence")); err != nil {
 		return nil, err
+	}
+	// A note says that a worker has run since the boot, and its actors must not wait. A full disk may hold the remains of a former boot's.
+	if h.Note() == "" && room.Of(c.Dir).Check(selftest.Room) == nil {
+		if err := selftest.Run(ctx, actor.ActorsDir(c.Dir)); err != nil {
+			return nil, fmt.Errorf("this host cannot %w; see 'stet doctor'", err)
+		}
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
 		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, Show: c.Show, DenySandboxes: c.DenySandboxes,

@@ -164,7 +164,7 @@ func Run(ctx context.Context, config Config) error {
 	wallclock.Recall(timeFile)
 	go wallclock.Keep(ctx, timeFile)
 	config.keys = &keyring.Cache{}
-	host, err := openHost(config)
+	host, err := openHost(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,19 @@
+# A real actor before a worker is ready
+
+**Problem.** On Debian's 7.3 no actor started, while `doctor` passed and the worker was `ready`. Each check tried one facility, and the next kernel will restrict another.
+
+**Options.**
+
+| Design | Against it |
+|---|---|
+| One more check for that restriction | It finds only what has already hurt. |
+| A real `node/actor` instance on a store in memory | It needs a network, a fence and a lease, which `doctor` must not set up. Not built. |
+| The engine alone, on a real volume and sandbox | It misses the network and the store, which have checks of their own. Chosen. |
+
+**A failure ends the worker.** I thought of reporting it as `unhealthy` and trying again. A retry would race with the recovery that clears the actors' directory, and a worker that
+exits is restarted anyway. Two cases must not exit, so they skip it: a restart within a boot (actors are running, and wait for a lease), and a full disk (only a running worker clears it).
+So a new build that is installed without a reboot is not tried.
+
+**It has no memory limit,** because on cgroup v2 a limit moves every process of the caller's group into a leaf, and `doctor` runs in somebody's login.
+
+**Cost.** 0.45 to 0.72 s in three runs at a load of over 100. `stet up` does not run it besides its workers.
