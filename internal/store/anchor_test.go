@@ -140,6 +140,44 @@ func TestAVolumeThatHasStayedMountedNeedsOnlyOnePeer(t *testing.T) {
 	}
 }
 
+func TestARebootNeedsOnlyOneServingPeerWhereThereAreNoSnapshots(t *testing.T) {
+	t.Parallel()
+	for story, meanwhile := range map[string]func(*cluster){
+		"only a reboot":        nil,
+		"without the setting":  func(c *cluster) { c.nodes[0].cfg.NoSnapshots = false },
+		"its anchor withdrawn": func(c *cluster) { c.nodes[0].host.FS = vfs.NewCrashableMem() },
+		"its peer's too": func(c *cluster) {
+			c.powerOff(rand.New(rand.NewPCG(1, 1)), 1)
+			c.start(1)
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			for i, n := range c.nodes {
+				n.cfg.NoSnapshots = true
+				c.start(i)
+			}
+			c.waitReady()
+			c.shutDown(2)
+			objects := c.fill(0, "key", 6)
+			c.shutDown(0) // It syncs the anchor.
+			c.start(0)
+			c.waitJoined(0)
+			c.powerOff(rand.New(rand.NewPCG(1, 1)), 0)
+			if meanwhile != nil {
+				meanwhile(c)
+			}
+			if c.start(0); meanwhile != nil {
+				c.waitReason(0, "only store-2 can tell")
+				c.expectNoAnswer(1, "key0")
+				c.start(2)
+			}
+			c.expect(0, objects)
+		})
+	}
+}
+
 // The first new container ends before it has caught up with the writes that were under way.
 func TestAVolumeStaysMountedThroughTwoContainers(t *testing.T) {
 	t.Parallel()

@@ -24,6 +24,8 @@ type Config struct {
 	Dir string
 	// SharedDisk, unless it is empty, is where the workers that share its disk keep their accounts of that.
 	SharedDisk string
+	// NoSnapshots says that the machine is never put back to a snapshot. After a reboot the node then waits for one serving peer, and not for all.
+	NoSnapshots bool
 
 	// Identity has the store role. S3 clients verify it against the hosts that it was issued for.
 	Identity *pki.Identity

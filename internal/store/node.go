@@ -158,7 +158,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	}
 	n.disk, err = trust.Open(local, n.view, trust.Config{
 		FS: n.env.fs, Dir: n.cfg.Dir, Machine: n.env.machine(n.cfg.Dir), Stamp: stamp, Timed: n.env.watch.Time,
-		FarewellTime: n.env.farewellTime, WitnessTime: n.env.witnessTime,
+		FarewellTime: n.env.farewellTime, WitnessTime: n.env.witnessTime, NoSnapshots: n.cfg.NoSnapshots,
 	})
 	if err != nil {
 		return err

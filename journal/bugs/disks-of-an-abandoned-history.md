@@ -12,4 +12,4 @@ Found by a model as tester, on local clusters.
 
 **Cost.** A single copy whose groups' other nodes are down waits for them before it rejoins. Nodes of version 5 do not leap, and judge as before.
 
-**Left.** A disk that was written off while its machine stayed up, and whose successor ran on another machine, still has its anchor. Two recoveries from one backup are told apart only by the clock.
+**Left.** A disk that was written off while its machine stayed up, and whose successor ran on another machine, still has its anchor. Nothing reaches that machine: two such disks are a majority that has heard of no recovery, and to make them wait for the third would stop every store whose nodes restart while one is down. Two recoveries from one backup are told apart only by the clock.

@@ -43,6 +43,9 @@ type File struct {
 	// With SharedDisk, no actor's write fails while another node's copies or history fill the disk. It is off because a node usually has
 	// a disk of its own. Set it where workers, or a worker and a store node, do not. See journal/worker-disk.md.
 	SharedDisk string `yaml:"shared-disk,omitempty" for:"store worker" help:"directory, the same for all nodes on one disk, in which they account for it together"`
+	// With NoSnapshots, a store serves again after one machine has rebooted while another is down. It is off because a machine that does
+	// return from a snapshot could then lose acknowledged writes. Set it where none can. See journal/bugs/a-rebooted-store-waits-for-a-dead-fellow.md.
+	NoSnapshots bool `yaml:"no-snapshots,omitempty" for:"store" help:"state that neither this machine nor its disk is ever put back to a snapshot, so that after a reboot one serving node is enough"`
 	// HealthListen lets a probe that has no certificate ask. It is off because it opens a port to all who reach the host.
 	// Set it behind a balancer, or under Kubernetes. See journal/spot-notice.md.
 	HealthListen string `yaml:"health-listen,omitempty" for:"controller egress gateway store worker" help:"host:port on which to answer /healthz and /livez in plain HTTP (default: none)"`

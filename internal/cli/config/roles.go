@@ -100,7 +100,7 @@ func (f File) Store() (store.Config, error) {
 	return store.Config{
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Listen: cmp.Or(f.Listen, hostPort("", StorePort)), Identity: id,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", StorePeerPort)), PeerAdvertise: f.PeerAdvertise, Peers: peers,
-		SharedDisk: f.SharedDisk, Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
+		SharedDisk: f.SharedDisk, NoSnapshots: f.NoSnapshots, Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
 		PreviousKey: pki.StoreKey{Access: f.S3PreviousAccessKey, Secret: f.S3PreviousSecretKey},
 	}, errors.Join(addresses("peer-advertise", f.PeerAdvertise), addresses("store-peers", peers...), f.checkBucket())
 }

@@ -103,6 +103,9 @@ func NewAnchor(m Machine, node roster.NodeID, log *slog.Logger) *Anchor {
 	return &Anchor{Machine: m, file: m.anchorOf(node), log: log}
 }
 
+// rebooted is the doubt about a disk that agrees with an anchor from an earlier boot.
+var rebooted = Doubt{Why: "this machine was restarted"}
+
 // Doubt returns why the machine cannot vouch for a disk with this stamp.
 // Anchored says that the disk has had an anchor, as one from an earlier release has not.
 func (a *Anchor) Doubt(stamp uint64, anchored bool) Doubt {
@@ -115,7 +118,7 @@ func (a *Anchor) Doubt(stamp uint64, anchored bool) Doubt {
 	case noted > stamp:
 		return Doubt{Why: "this machine has seen it further on", Copy: true}
 	case boot != a.Boot:
-		return Doubt{Why: "this machine was restarted"}
+		return rebooted
 	}
 	return Doubt{}
 }

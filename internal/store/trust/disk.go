@@ -24,6 +24,8 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Machine Machine
+	// NoSnapshots is an operator's word that the machine is never put back to a snapshot, so that its anchor is true after a reboot too.
+	NoSnapshots bool
 	// Stamp counts the disk's syncs.
 	Stamp *groups.Stamp
 	// Timed runs a write to the machine, so that one which hangs counts as a stuck disk.
@@ -44,13 +46,14 @@ type Disk struct {
 	contacts *contactBook
 	anchor   *Anchor
 	doubt    atomic.Pointer[Doubt]
-	// inner is an anchor on the volume, kept only if that has a mounting. MountedWith are the last contacts of a disk that has stayed mounted.
-	inner       *Anchor
-	mountedWith []roster.NodeID
+	// inner is an anchor on the volume, kept only if that has a mounting. IntactWith are the last contacts of a disk
+	// that cannot have gone back in time, though it may have been written off: it has stayed mounted, or was only rebooted under NoSnapshots.
+	inner      *Anchor
+	intactWith []roster.NodeID
 	// refuters has, by ID, each roster.Member that has seen this copy further on. Admitted says that the run no longer looks at them.
 	refuters sync.Map
 	admitted atomic.Bool
-	// vouched is set by [Disk.Vouch], and proven once [Disk.vouchedByMount] has held.
+	// vouched is set by [Disk.Vouch], and proven once [Disk.vouchedByFellow] has held.
 	vouched, proven atomic.Bool
 	// going is set by [Disk.AwaitTurn].
 	going atomic.Bool
@@ -72,10 +75,12 @@ func Open(local *member.Local, view *member.View, cfg Config) (*Disk, error) {
 		return nil, fmt.Errorf("open %s: %w", cfg.Dir, ErrOverlaid)
 	}
 	disk := &Disk{cfg: cfg, local: local, view: view, witness: peer.NewWitness(seen), contacts: contacts, anchor: NewAnchor(cfg.Machine, local.Self.ID, local.Log)}
-	if disk.inner = NewAnchor(Machine{FS: cfg.FS, Dir: path.Join(cfg.Dir, anchorDir), Boot: cfg.Machine.Boot}, local.Self.ID, local.Log); disk.stayedMounted() {
-		disk.mountedWith = contacts.saved.Nodes
+	disk.inner = NewAnchor(Machine{FS: cfg.FS, Dir: path.Join(cfg.Dir, anchorDir), Boot: cfg.Machine.Boot}, local.Self.ID, local.Log)
+	doubt := disk.findDoubt()
+	if disk.stayedMounted() || cfg.NoSnapshots && doubt == rebooted && contacts.saved.Doubt.Why == "" {
+		disk.intactWith = contacts.saved.Nodes
 	}
-	disk.doubt.Store(new(disk.findDoubt()))
+	disk.doubt.Store(&doubt)
 	cfg.Stamp.Synced = func(stamp uint64) { cfg.Timed(func() { disk.anchor.note(stamp); disk.inner.note(stamp) }) }
 	return disk, nil
 }

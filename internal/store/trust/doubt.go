@@ -131,7 +131,7 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 	if !disk.view.Serving() {
 		disk.claimSeats(c)
 	}
-	if disk.vouchedByMount(c) {
+	if disk.vouchedByFellow(c) {
 		disk.proven.Store(true)
 	}
 	for _, m := range disk.fellows(c) { // The answers may tell of further ones.
@@ -150,6 +150,13 @@ func (disk *Disk) askMembers() (bars map[int]groups.LogEnd, absent []string) {
 		}
 	}
 	return bars, nil
+}
+
+// vouchedByFellow reports whether an intact disk need wait for no absent member. Its machine cannot tell that it has been written off, so one of its last contacts must serve.
+func (disk *Disk) vouchedByFellow(c Census) bool {
+	return !c[0].Copy && slices.ContainsFunc(c[1:], func(a Account) bool {
+		return !a.Waiting && !a.Copy && slices.Contains(disk.intactWith, a.Member.ID)
+	})
 }
 
 // gaveWay reports whether the node under a member's name has itself set that member's metadata aside.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,11 +44,4 @@ func (disk *Disk) stayedMounted() bool {
 	_, err := disk.cfg.Machine.FS.Stat(disk.cfg.Machine.Dir)
 	return errors.Is(err, fs.ErrNotExist) && last.Mounting != "" && last.Mounting == disk.mounting() && last.Doubt.Why == "" &&
 		times.changed == times.modified && disk.inner.Doubt(disk.contacts.stamp.Load(), true).Why == ""
-}
-
-// vouchedByMount reports whether such a disk need wait for no absent member. The mounting cannot tell that it has been written off, so one of its last contacts must serve.
-func (disk *Disk) vouchedByMount(c Census) bool {
-	return !c[0].Copy && slices.ContainsFunc(c[1:], func(a Account) bool {
-		return !a.Waiting && !a.Copy && slices.Contains(disk.mountedWith, a.Member.ID)
-	})
 }
