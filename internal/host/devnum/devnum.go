@@ -41,6 +41,9 @@ func InPool(dev uint64) bool {
 // SpareSlot returns a slot for [Choose] that is no actor's.
 func SpareSlot() int { return spec.Slots + rand.N((drawn-spare)/run) }
 
+// Nobody is the user for [Choose] who will not come back for its numbers, so they are not kept.
+const Nobody = "nobody's"
+
 // A Set is numbers that the caller has taken from the pool and not used yet.
 type Set struct {
 	pool  *pool
@@ -134,7 +137,7 @@ func userPath(dev uint64) string { return plugPath(dev) + ".user" }
 func (s *Set) keptForAnother(dev uint64) bool {
 	const kept = time.Minute
 	user, err := os.ReadFile(userPath(dev))
-	if err != nil || string(user) == s.user {
+	if err != nil || string(user) == s.user || string(user) == Nobody {
 		return false
 	}
 	plug, err := os.Stat(plugPath(dev)) // It is as old as the number is free.

@@ -126,3 +126,20 @@ func TestANumberOnItsWayBackGoesToNoStranger(t *testing.T) {
 		t.Errorf("it got %x back for %x", got, devs)
 	}
 }
+
+func TestANumberIsKeptOnlyForOneWhoMayComeBack(t *testing.T) {
+	if err := Hold(); err != nil {
+		t.Fatal(err)
+	}
+	for user, want := range map[string]bool{rand.Text(): true, Nobody: false} {
+		set, devs, err := Choose([]uint64{0}, SpareSlot(), user)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var kept bool
+		err = set.pool.inside(func() error { kept = (&Set{user: "another"}).keptForAnother(devs[0]); return nil })
+		if set.Close(); err != nil || kept != want {
+			t.Errorf("%s: kept is %v: %v", user, kept, err)
+		}
+	}
+}

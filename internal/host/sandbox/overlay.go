@@ -69,11 +69,11 @@ func (a *assembly) mountSystemDirs() error {
 	for _, dir := range dirs {
 		wanted = append(wanted, a.Devices.Overlays[dir])
 	}
-	slot := spec.Slot(a.ID)
+	slot, user := spec.Slot(a.ID), cmp.Or(a.Worker, a.ID)
 	if a.Brief {
-		wanted, slot = make([]uint64, len(dirs)), devnum.SpareSlot()
+		wanted, slot, user = make([]uint64, len(dirs)), devnum.SpareSlot(), devnum.Nobody
 	}
-	numbers, devices, err := devnum.Choose(wanted, slot, cmp.Or(a.Worker, a.ID))
+	numbers, devices, err := devnum.Choose(wanted, slot, user)
 	if err != nil {
 		return err
 	}
