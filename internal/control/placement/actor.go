@@ -130,20 +130,12 @@ type actor struct {
 	epoch        uint64
 	memory, disk int64
 	hot          bool
-	// stored says that its CutHolder has nothing to add to the store.
-	stored  bool
-	cutWait cutWait
 	// needs is from the last report of its instance.
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
 	// crawls and unsaved are as in its last [Instance].
 	crawls, unsaved bool
-	// failedOver says that its last Start replaced an instance whose lease had ended.
-	failedOver bool
-	// raceAt is when it may next get a rival. Guessed says that the last was for the head as its Start had found it.
-	raceAt  time.Duration
-	guessed bool
 	// settlesUntil is when it may next be moved for its worker's sake.
 	settlesUntil time.Duration
 	// stuck is set while its worker says so, and finished once that commit has been made for it.
@@ -154,7 +146,7 @@ type actor struct {
 	// unstuckAt is when it ceased to be stuck, and lostAt when its cut was found lost.
 	unstuckAt, lostAt time.Duration
 
-	standby *standby
+	failover failover
 	// head is set if it was read since the actor last ran or was sent a command.
 	head   *Head
 	readAt time.Duration
@@ -288,11 +280,11 @@ func (s *Scheduler) save(a *actor) {
 
 // forget drops an actor of which nothing is left.
 func (s *Scheduler) forget(a *actor) {
-	s.dismiss(a, nil)
+	s.failovers.dismiss(a, nil)
 	s.locate(a, nil)
 	s.hold(a, nil)
 	s.leave(a, nil)
-	s.noteCutHolder(a, "")
+	s.failovers.noteCutHolder(a, "")
 	s.timers.Set(a, timers.Never)
 	if s.actors[a.ID] != nil {
 		s.slotUsers[spec.Slot(a.ID)]--
@@ -326,7 +318,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
 		a.failures, a.failedStarts, a.failedOn, a.badCommand, a.startedAt = 0, 0, nil, false, s.now
 		a.pace, a.homeless, a.offeredAt, a.resumed = working, false, 0, false
-		a.cutWait = cutWait{}
+		a.failover.ran()
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

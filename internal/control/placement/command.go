@@ -236,19 +236,12 @@ func (s *Scheduler) startReads() {
 func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	s.now = now
 	a := s.actors[id]
-	if prepare, ok := s.unwanted[token]; ok {
-		if delete(s.unwanted, token); r.Outcome == Done && (a == nil || a.standby == nil) {
-			s.drop(prepare)
-		}
-	}
-	if a != nil && a.standby != nil && a.standby.command.Token == token {
-		s.prepared(a, r)
-	}
+	s.failovers.prepareDone(a, token, r)
 	if a == nil || a.command == nil || a.command.Token != token {
 		return
 	}
 	c := s.finish(a)
-	a.cutWait.take(now, c, r.Outcome)
+	a.failover.cutWait.take(now, c, r.Outcome)
 	if r.Outcome != Unanswered {
 		delete(s.unseen, a)
 	}
@@ -289,7 +282,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		s.deposed(a, c, r.Head)
 	case Start:
 		from := s.terms[c.From]
-		a.lastError, a.failedOver = "", from != nil && from.state == lease.Ended
+		a.lastError, a.failover.failedOver = "", from != nil && from.state == lease.Ended
 		c.target.node.doubtUntil = 0
 		c.target.node.DiskFree -= c.disk
 		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
@@ -297,7 +290,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.backOff(a, time.Second)
 		}
 	case Stop, ForceStop, Kill:
-		a.lastError, a.failedOver = r.Error, false
+		a.lastError, a.failover.failedOver = r.Error, false
 		s.hold(a, nil)
 		if c.Kind == Kill && c.worker.owner == a.lastOwner {
 			a.lastOwner = lease.Owner{}

@@ -55,8 +55,8 @@ func (n *node) mayFollow() bool {
 	return len(n.tenures) > 0 && n.Address != "" && !n.draining() && !n.sick
 }
 
-func (s *Scheduler) candidates() (all []candidate) {
-	for _, n := range s.nodeList {
+func (fo *failovers) candidates() (all []candidate) {
+	for _, n := range fo.s.nodeList {
 		if n.mayFollow() {
 			all = append(all, n.candidate())
 		}
@@ -108,51 +108,51 @@ func (f *followed) choose(workers []candidate, excess func(*node) int) (best can
 	return best
 }
 
-func (s *Scheduler) followed(a *actor, on *node) followed {
-	return followed{id: a.ID, on: on.candidate(), named: s.nodes[a.Follower]}
+func (fo *failovers) followed(a *actor, on *node) followed {
+	return followed{id: a.ID, on: on.candidate(), named: fo.s.nodes[a.Follower]}
 }
 
 // follower returns that of an actor which runs, or last ran, on a worker. It may be nil.
-func (s *Scheduler) follower(a *actor, on *node) *node {
+func (fo *failovers) follower(a *actor, on *node) *node {
 	if !a.wantsFollower() {
 		return nil
 	}
-	f, fleet := s.followed(a, on), s.survey()
+	f, fleet := fo.followed(a, on), fo.s.survey()
 	if n := f.choose(fleet.followers, nil).node; n != nil && n.mayFollow() {
 		return n
 	}
-	fleet.followers = s.candidates()
+	fleet.followers = fo.candidates()
 	return f.choose(fleet.followers, nil).node
 }
 
 // prefer has an actor that has lost the worker from go to its follower. That of a hot one has what would take longest to fetch.
-func (s *Scheduler) prefer(need *need, a *actor, from *node) {
-	if need.warm, need.warmth = s.follower(a, from), failoverWarmth; a.hot {
+func (fo *failovers) prefer(need *need, a *actor, from *node) {
+	if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot {
 		need.warmth = hotWarmth
 	}
-	if n := s.cutHolder(a); n != nil && n.mayFollow() && s.canCommit(n) {
+	if n := fo.cutHolder(a); n != nil && n.mayFollow() && fo.canCommit(n) {
 		need.warm, need.warmth = n, hotWarmth
 	}
 }
 
 // needToMove has a hot actor go to its follower, which need not fetch it first.
-func (s *Scheduler) needToMove(a *actor) need {
+func (fo *failovers) needToMove(a *actor) need {
 	need := a.need()
 	if a.hot {
-		need.warm, need.warmth = s.follower(a, a.at.node), failoverWarmth
+		need.warm, need.warmth = fo.follower(a, a.at.node), failoverWarmth
 	}
 	return need
 }
 
 // nameFollowers gives each worker about as many hot actors to follow. One that has an actor already keeps one more than its share.
 // It returns the actors that have a new one.
-func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) map[*actor]bool {
+func (fo *failovers) nameFollowers(hot []*actor, workers []candidate) map[*actor]bool {
 	renamed := map[*actor]bool{}
-	s.named = map[*node]int{}
+	fo.named = map[*node]int{}
 	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })
-	share, load := (len(hot)-1)/max(len(workers), 1)+1, s.named
+	share, load := (len(hot)-1)/max(len(workers), 1)+1, fo.named
 	for _, a := range hot {
-		f, slots := s.followed(a, a.at.node), a.slots()
+		f, slots := fo.followed(a, a.at.node), a.slots()
 		n := f.choose(workers, func(n *node) int {
 			switch {
 			case n.clashes(slots) > 0: // A failover would pass it over.
@@ -164,15 +164,14 @@ func (s *Scheduler) nameFollowers(hot []*actor, workers []candidate) map[*actor]
 		}).node
 		if load[n]++; n != nil && n != f.named {
 			a.Follower, renamed[a] = n.Name, true
-			s.save(a)
+			fo.s.save(a)
 		}
 	}
 	return renamed
 }
 
-// FollowerLost reports whether a hot actor needs another follower than the last call of [Scheduler.Followers] has named.
-func (s *Scheduler) FollowerLost() bool {
-	for n := range s.named {
+func (fo *failovers) followerLost() bool {
+	for n := range fo.named {
 		if n != nil && !n.mayFollow() {
 			return true
 		}
@@ -180,20 +179,19 @@ func (s *Scheduler) FollowerLost() bool {
 	return false
 }
 
-// Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].
-func (s *Scheduler) Followers() Followers {
+func (fo *failovers) followers() Followers {
 	var all, hot []*actor
-	for _, a := range s.actors {
+	for _, a := range fo.s.actors {
 		if a.at != nil && a.wantsFollower() {
 			if all = append(all, a); a.hot {
 				hot = append(hot, a)
 			}
 		}
 	}
-	f := Followers{s.candidates(), make([]followed, len(all))}
-	renamed := s.nameFollowers(hot, f.workers)
+	f := Followers{fo.candidates(), make([]followed, len(all))}
+	renamed := fo.nameFollowers(hot, f.workers)
 	for i, a := range all {
-		f.actors[i] = s.followed(a, a.at.node)
+		f.actors[i] = fo.followed(a, a.at.node)
 		f.actors[i].renamed, f.actors[i].mirrored = renamed[a], a.hot || a.disk > manyFiles
 	}
 	return f

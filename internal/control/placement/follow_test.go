@@ -15,7 +15,7 @@ func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
 	for range actors {
 		a := f.create("")
 		a.Spec.Sooner, a.Phase = true, Running
-		followers[a] = f.follower(a, a.at.node)
+		followers[a] = f.failovers.follower(a, a.at.node)
 	}
 	lists := f.Followers().Lists()
 	for address, list := range lists {
@@ -32,15 +32,15 @@ func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
 	dead := f.nodes["w0"].current
 	dead.silent = true
 	for a := range dead.running {
-		if f.tend(a); a.standby == nil || a.standby.command.target.node != followers[a] {
-			t.Fatalf("%s is not rebuilt on its follower: %+v", a.ID, a.standby)
+		if f.failovers.tend(a); a.failover.standby == nil || a.failover.standby.command.target.node != followers[a] {
+			t.Fatalf("%s is not rebuilt on its follower: %+v", a.ID, a.failover.standby)
 		}
 	}
 
 	gone := f.nodes["w1"]
 	gone.Cordoned = true
 	for a, was := range followers {
-		if now := f.follower(a, a.at.node); now == gone || was != gone && now != was {
+		if now := f.failovers.follower(a, a.at.node); now == gone || was != gone && now != was {
 			t.Fatalf("the follower of %s went from %s to %s", a.ID, was.Name, now.Name)
 		}
 	}

@@ -320,7 +320,7 @@ func (s *Scheduler) touchAll(sets ...actorSet) {
 
 func (s *Scheduler) tickLeases() {
 	checks, changes := s.grantor.Tick(s.now)
-	s.hearSilences()
+	s.failovers.hearSilences()
 	s.ready.Checks = append(s.ready.Checks, checks...)
 	s.ready.Leases = append(s.ready.Leases, changes...)
 	for _, c := range changes {
@@ -339,9 +339,7 @@ func (s *Scheduler) tickLeases() {
 
 // end frees every actor that waited for a lease.
 func (s *Scheduler) end(t *tenure) {
-	if t.covered && len(t.running)+len(t.held) > 0 {
-		s.coverDebt -= s.coverCost()
-	}
+	s.failovers.leaseEnded(t)
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
 	s.expiry.Set(t.node, s.now+Remembered)
 	s.setKept(t, nil)

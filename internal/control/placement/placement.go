@@ -104,8 +104,7 @@ type Scheduler struct {
 	answered int
 	tokens   uint64
 
-	// named counts the hot actors that each worker was last given to follow.
-	named map[*node]int
+	failovers *failovers
 
 	nodes    map[string]*node
 	nodeList []*node
@@ -131,13 +130,9 @@ type Scheduler struct {
 	stormEnds time.Duration
 	// hidden is what Hide was last given.
 	hidden []string
-	// Only a share of the workers may be judged sick, have rivals for their starts, or be relieved of actors at once.
-	sick, lagging, relieved ration
-	clearing                clearing
-	// coverDebt is when all the silences that got standbys will have been forgiven.
-	coverDebt time.Duration
-	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
-	unwanted map[uint64]Command
+	// Only a share of the workers may be judged sick or be relieved of actors at once.
+	sick, relieved ration
+	clearing       clearing
 	// bound has the lease that each stuck handover names, until the actor's head or its next instance has been seen.
 	bound map[*actor]lease.Owner
 
@@ -149,26 +144,26 @@ func New(now time.Duration, config Config) *Scheduler {
 	s := &Scheduler{
 		missing:   config.Missing,
 		processor: config.Processor, usual: config.Usual,
-		rand:     rand.New(rand.NewPCG(config.Seed, 0)),
-		grantor:  lease.NewGrantor(now, config.Index.Leases),
-		now:      now,
-		halted:   config.Index.Halted,
-		reserve:  int64(cmp.Or(config.Reserve, defaultReserve)),
-		actors:   map[string]*actor{},
-		byName:   map[string]*actor{},
-		names:    btree.NewOrderedG[string](32),
-		census:   map[tally]int{},
-		unknown:  actorSet{},
-		unseen:   actorSet{},
-		nodes:    map[string]*node{},
-		terms:    map[lease.Owner]*tenure{},
-		awaited:  map[lease.Owner]bool{},
-		began:    now,
-		warmAt:   now + warmup,
-		noRoom:   map[kind]noRoom{},
-		unwanted: map[uint64]Command{},
-		bound:    map[*actor]lease.Owner{},
+		rand:    rand.New(rand.NewPCG(config.Seed, 0)),
+		grantor: lease.NewGrantor(now, config.Index.Leases),
+		now:     now,
+		halted:  config.Index.Halted,
+		reserve: int64(cmp.Or(config.Reserve, defaultReserve)),
+		actors:  map[string]*actor{},
+		byName:  map[string]*actor{},
+		names:   btree.NewOrderedG[string](32),
+		census:  map[tally]int{},
+		unknown: actorSet{},
+		unseen:  actorSet{},
+		nodes:   map[string]*node{},
+		terms:   map[lease.Owner]*tenure{},
+		awaited: map[lease.Owner]bool{},
+		began:   now,
+		warmAt:  now + warmup,
+		noRoom:  map[kind]noRoom{},
+		bound:   map[*actor]lease.Owner{},
 	}
+	s.failovers = newFailovers(s)
 	s.grantor.Spare, s.grantor.Strained = s.spare, s.strained
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r

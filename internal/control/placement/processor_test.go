@@ -58,7 +58,7 @@ func TestAnActorLeavesItsKindOfProcessorOnlyForWantOfRoom(t *testing.T) {
 
 func TestAFollowerHasTheSameProcessor(t *testing.T) {
 	s := mixedFleet()
-	if n := s.follower(s.actors["a"], s.nodes["w0"]); n.Name != "w1" {
+	if n := s.failovers.follower(s.actors["a"], s.nodes["w0"]); n.Name != "w1" {
 		t.Errorf("the follower is %s", n.Name)
 	}
 }

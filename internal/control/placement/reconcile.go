@@ -56,7 +56,7 @@ func (s *Scheduler) reconcile(a *actor) {
 			s.timers.Set(a, by)
 		}
 	}()
-	if s.tend(a); a.command != nil {
+	if s.failovers.tend(a); a.command != nil {
 		return
 	}
 	if a.request != nil && a.request.done {
@@ -143,7 +143,7 @@ func (s *Scheduler) steer(a *actor) {
 	case s.wantsRest(a):
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.IfIdle, worker: t})
 	case moving:
-		to, err := s.placeOn(a.request.node, s.needToMove(a))
+		to, err := s.placeOn(a.request.node, s.failovers.needToMove(a))
 		if err != nil && s.awaitsTarget(a.request) {
 			a.reason = err.Error()
 			s.timers.Set(a, s.now+targetPoll)
@@ -156,7 +156,7 @@ func (s *Scheduler) steer(a *actor) {
 		a.request.sent, a.request.epoch = true, a.epoch
 		s.handOver(a, to)
 	case n.outgoing < drainWidth && s.now >= n.restUntil:
-		switch to, err := s.place(s.needToMove(a)); {
+		switch to, err := s.place(s.failovers.needToMove(a)); {
 		case err != nil:
 			s.stall(a, err.Error())
 			s.clearFor(a)
@@ -214,7 +214,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	s.hold(a, nil)
 	unrun := t != nil && t.spent[a.ID].Epoch == h.Epoch && t.spent[a.ID].Unrun
 	switch {
-	case t != nil && s.wantsRest(a) && s.salvage(a, h, nil):
+	case t != nil && s.wantsRest(a) && s.failovers.salvage(a, h, nil):
 	case t != nil && s.wantsRest(a):
 		if !unrun {
 			a.lastError = "its instance on " + t.node.Name + " was lost"
@@ -236,10 +236,10 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		s.timers.Set(a, a.startedAt+leastLife)
 	default:
 		to, err := s.home(a, h)
-		if s.salvage(a, h, to) {
+		if s.failovers.salvage(a, h, to) {
 			return
 		}
-		if s.dismiss(a, to); err != nil && s.awaitsFirstNode(a) {
+		if s.failovers.dismiss(a, to); err != nil && s.awaitsFirstNode(a) {
 			a.reason = err.Error()
 			s.timers.Set(a, s.now+targetPoll)
 			return

@@ -141,7 +141,7 @@ func (s *Scheduler) sightAll(t *tenure, r *Report) {
 			listed = append(listed, listing{in.ID, a})
 		}
 	}
-	s.sightStandbys(t, r)
+	s.failovers.sightStandbys(t, r)
 	if t.listed = listed; len(listed) != len(t.running) {
 		gone := maps.Clone(t.running)
 		for _, l := range listed {
@@ -173,6 +173,6 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 		s.save(a)
 	}
 	s.noteStuck(a, stuck)
-	s.noteCutHolder(a, in.CutHolder)
+	s.failovers.noteCutHolder(a, in.CutHolder)
 	return true
 }

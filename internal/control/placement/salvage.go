@@ -21,21 +21,23 @@ const (
 const lastFollowing = 30 * time.Second
 
 // noteCutHolder takes the address that an actor's owner reports. The record keeps the last name, so that it is seldom written.
-func (s *Scheduler) noteCutHolder(a *actor, address string) {
-	n := s.nodes[a.CutHolder]
+func (fo *failovers) noteCutHolder(a *actor, address string) {
+	n := fo.s.nodes[a.CutHolder]
 	if n != nil {
 		delete(n.cuts, a)
 	}
-	if a.stored = address == ""; a.stored {
+	if address == "" {
+		a.failover.cut = cutStored
 		return
 	}
+	a.failover.cut = cutHeld
 	if n == nil || n.Address != address {
-		i := slices.IndexFunc(s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
+		i := slices.IndexFunc(fo.s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
 		if i < 0 {
 			return
 		}
-		if n, a.CutHolder = s.nodeList[i], s.nodeList[i].Name; a.Phase != "" {
-			s.save(a)
+		if n, a.CutHolder = fo.s.nodeList[i], fo.s.nodeList[i].Name; a.Phase != "" {
+			fo.s.save(a)
 		}
 	}
 	if n.cuts == nil {
@@ -46,43 +48,43 @@ func (s *Scheduler) noteCutHolder(a *actor, address string) {
 
 // cutHolder returns the living worker that may have a cut which the store lacks, or nil.
 // A hot actor's follower counts even if no cut is reported: the owner's last report may be older than the cut.
-func (s *Scheduler) cutHolder(a *actor) *node {
-	n := s.nodes[a.CutHolder]
-	if a.stored {
+func (fo *failovers) cutHolder(a *actor) *node {
+	n := fo.s.nodes[a.CutHolder]
+	if a.failover.cut == cutStored {
 		n = nil
 	}
 	if n == nil && a.hot {
-		n = s.nodes[a.Follower]
+		n = fo.s.nodes[a.Follower]
 	}
-	if n == nil || len(n.tenures) == 0 || n.Stalled >= expelAfter || a.cutWait.over() {
+	if n == nil || len(n.tenures) == 0 || n.Stalled >= expelAfter || a.failover.cutWait.over() {
 		return nil
 	}
 	return n
 }
 
 // canCommit reports whether a worker is in a state to commit a cut now.
-func (s *Scheduler) canCommit(n *node) bool {
-	return s.answers(n.current) && !n.current.silent && !n.StoreAway && n.Stalled == 0
+func (fo *failovers) canCommit(n *node) bool {
+	return fo.s.answers(n.current) && !n.current.silent && !n.StoreAway && n.Stalled == 0
 }
 
 // salvage keeps an actor's head for the holder of its newest cut. It reports whether the head must not yet go to the worker to or,
 // if that is nil, to nobody: the holder has then been told to commit the cut, or is waited for.
 // Precondition: the head's owner no longer runs the actor.
-func (s *Scheduler) salvage(a *actor, h *Head, to *node) bool {
-	n := s.cutHolder(a)
+func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
+	n := fo.cutHolder(a)
 	if n == nil || h.Owner.Node == "" || h.Owner.Node == n.Name {
 		return false
 	}
-	a.cutWait.roundBegan = s.now
+	a.failover.cutWait.roundBegan = fo.s.now
 	switch {
-	case !s.canCommit(n):
-		a.head, a.retryAt = nil, s.now+cutPoll
-		s.timers.Set(a, a.retryAt)
+	case !fo.canCommit(n):
+		a.head, a.retryAt = nil, fo.s.now+cutPoll
+		fo.s.timers.Set(a, a.retryAt)
 	case n == to:
 		return false
 	default:
-		s.dismiss(a, nil)
-		s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
+		fo.dismiss(a, nil)
+		fo.s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
 	}
 	return true
 }
@@ -112,12 +114,12 @@ func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {
 }
 
 // reliedOn returns the name of an actor whose newest cut is on a worker that is being drained, if the drain should wait for that.
-func (s *Scheduler) reliedOn(n *node) (name string) {
-	if n.evicting() || len(n.tenures) == 0 || s.now >= n.undrainedAt+lastFollowing {
+func (fo *failovers) reliedOn(n *node) (name string) {
+	if n.evicting() || len(n.tenures) == 0 || fo.s.now >= n.undrainedAt+lastFollowing {
 		return ""
 	}
 	for a := range n.cuts {
-		if !a.stored && !s.wantsRest(a) {
+		if a.failover.cut == cutHeld && !fo.s.wantsRest(a) {
 			name = max(name, a.Spec.Name)
 		}
 	}

@@ -46,7 +46,7 @@ func (s *Scheduler) reclaim(a *actor) {
 	c := claim{a.pace, freed, max(a.memory, leastMemory)}
 	switch t := cmp.Or(a.at, a.holder); {
 	case s.actors[a.ID] != a || s.wantsRest(a) || t != nil && !t.silent,
-		a.standby != nil && !a.standby.failed, a.command != nil && a.command.Kind == Start:
+		a.failover.hasStandby(), a.command != nil && a.command.Kind == Start:
 		c = claim{}
 	case t != nil:
 		c.stage = doubted
@@ -91,14 +91,14 @@ func (s *Scheduler) yields(a *actor) bool {
 
 // home returns the worker on which an actor that runs nowhere is to start.
 func (s *Scheduler) home(a *actor, h *Head) (*node, error) {
-	if to := s.successor(a); to != nil && (!s.scarce() || !s.yields(a)) {
+	if to := s.failovers.successor(a); to != nil && (!s.scarce() || !s.yields(a)) {
 		return to, nil
 	}
 	need := a.need()
 	if a.Started && h.Phase == Running {
-		s.prefer(&need, a, s.nodes[h.Owner.Node])
+		s.failovers.prefer(&need, a, s.nodes[h.Owner.Node])
 	} else if a.lastOn != nil && !a.lastOn.mayFollow() { // It was saved as its worker went.
-		s.prefer(&need, a, a.lastOn)
+		s.failovers.prefer(&need, a, a.lastOn)
 	}
 	to, err := s.placeOn(a.firstNode(), need)
 	if err != nil {

@@ -259,7 +259,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		if len(s.unseen) > 0 { // An earlier leader may have sent one of them here.
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
 		}
-		if actor := s.reliedOn(n); actor != "" {
+		if actor := s.failovers.reliedOn(n); actor != "" {
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for the newest cut of "+actor+" to be kept elsewhere")
 		}
 		v.Remaining, v.Empty = len(remaining), known && !v.Uninformed && len(remaining) == 0 && !forwards

@@ -1,0 +1,60 @@
+package placement
+
+import "time"
+
+// failovers decides which worker takes an actor over, and gets that worker ready. It does no I/O, and has four jobs:
+//
+//   - follow.go chooses each actor's follower;
+//   - salvage.go keeps the head for the worker that holds the newest cut;
+//   - standby.go keeps a frozen copy while the actor's worker is silent;
+//   - race.go gives a start that lags a rival.
+//
+// The scheduler owns actors, workers and leases, and sends every Start. See journal/failover-states.md.
+type failovers struct {
+	s *Scheduler
+	// named counts the hot actors that each worker was last given to follow.
+	named map[*node]int
+	// coverDebt is when all the silences that got standbys will have been forgiven.
+	coverDebt time.Duration
+	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
+	unwanted map[uint64]Command
+	// lagging rations the workers whose starts may have rivals at once.
+	lagging ration
+}
+
+func newFailovers(s *Scheduler) *failovers {
+	return &failovers{s: s, unwanted: map[uint64]Command{}}
+}
+
+// A failover is one actor's part of [failovers]. A new leader begins with the zero value.
+type failover struct {
+	cut     cutState
+	cutWait cutWait
+	// standby is nil unless a worker has been asked for a frozen copy.
+	standby *standby
+	// failedOver says that the actor's last Start replaced an instance whose lease had ended.
+	failedOver bool
+	// raceAt is when the actor may next get a rival. Guessed says that the last rival was for the head as the Start had found it.
+	raceAt  time.Duration
+	guessed bool
+}
+
+// A cutState says where an actor's newest cut is, by its owner's last report.
+type cutState int
+
+const (
+	cutHeld   cutState = iota // The record's CutHolder, if it names one, may have a cut that the store lacks.
+	cutStored                 // No worker has anything to add to the store.
+)
+
+// ran ends the wait for the cut's holder: a worker has reported the actor.
+func (f *failover) ran() { f.cutWait = cutWait{} }
+
+// hasStandby reports whether a worker has, or is making, a frozen copy.
+func (f *failover) hasStandby() bool { return f.standby != nil && !f.standby.failed() }
+
+// Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].
+func (s *Scheduler) Followers() Followers { return s.failovers.followers() }
+
+// FollowerLost reports whether a hot actor needs another follower than the last call of [Scheduler.Followers] has named.
+func (s *Scheduler) FollowerLost() bool { return s.failovers.followerLost() }
