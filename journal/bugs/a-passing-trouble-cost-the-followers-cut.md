@@ -39,3 +39,19 @@ A lease of 5 s, those 15 and an adoption's 30 leave 10 s of the minute for the r
 It also holds a lasting trouble to the minute, and a dead follower to its lease.
 
 **Left.** A follower that stalls for longer than its lease counts as gone, though it may come back. A lost index takes the holder's name along.
+
+## Attempt to break it
+
+All of this was in the simulator, and none on a cluster.
+
+| Fault | Result |
+|---|---|
+| An outage of 40 to 90 s that begins in the follower's claim, upload or swap | Lost the cut in each of the three steps. Fixed |
+| The follower alone loses the store in those steps | The actor runs within the minute, before and after that fix |
+| Eight outages of 1 to 12 s, up to 2 s apart | 4 of 40 seeds lose the cut even after that fix. The cause was not traced. Known issue |
+| A stall beyond the lease, and a lost index | Both lose the cut. Known issues: the leader would have to wait for a worker that may be dead, or ask every worker |
+
+After a failed step, an adoption now reads the head until the store answers. If a read has failed, the deadline moves by the time since that step began, and the step is repeated.
+A follower cannot tell whether it alone lacks the store. The leader can, and evicts the adoption once `cutWait` has run out. Before, it evicted at once, which would cost the cut of a follower that is the last to find the store again.
+
+A failed upload is still final if the next read of the head succeeds. That is the first suspect for the store that flaps.

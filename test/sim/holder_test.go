@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // A trouble befalls the holder of a cut, or the cluster, for a time.
@@ -120,4 +121,49 @@ func TestNothingWaitsForAFollowerThatIsGone(t *testing.T) {
 			t.Fatalf("seed %d: it does not run, although both leases have ended", seed)
 		}
 	}
+}
+
+func TestAnOutageOfTheStoreThatOutlastsAnAdoptionCostsNoCut(t *testing.T) {
+	for _, kind := range []life.StepKind{life.Claim, life.Upload, life.Adopt} {
+		t.Run(string(kind), func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				r := rand.New(rand.NewPCG(seed, 3))
+				s, holder := adopting(t, seed, seed%4, kind)
+				s.StoreDownUntil = s.now + between(r, 40*time.Second, 90*time.Second)
+				holder.StoreCutUntil = s.StoreDownUntil + between(r, 0, 6*time.Second)
+				s.Run(150 * time.Second)
+				if checkSettled(t, s, seed); s.Adoptions != 1 {
+					t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestAFollowerThatAloneLosesTheStoreInItsAdoptionLeavesAnActorItsMinute(t *testing.T) {
+	for _, kind := range []life.StepKind{life.Claim, life.Upload, life.Adopt} {
+		t.Run(string(kind), func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, holder := adopting(t, seed, seed%3, kind)
+				holder.StoreCutUntil = s.now + time.Hour
+				if s.Run(50 * time.Second); len(s.Running("a0")) != 1 || len(s.Violations) > 0 {
+					t.Fatalf("seed %d: a minute after its host's death it runs on %v: %v", seed, s.Running("a0"), s.Violations)
+				}
+			}
+		})
+	}
+}
+
+// adopting kills a hot actor's owner, and runs until the holder of its cut, in one of holderRoles, is in a step of the given kind.
+func adopting(t *testing.T, seed, role uint64, kind life.StepKind) (*Sim, *Worker) {
+	t.Helper()
+	s, owner, holder := streaming(seed)
+	s.Run(time.Second)
+	owner.Kill()
+	holderRoles[role](s, holder)
+	if !runUntilStep(s, holder, kind, 10*time.Second) {
+		t.Fatalf("seed %d: it never came to that", seed)
+	}
+	s.Run(time.Duration(seed) * 300 * time.Microsecond)
+	return s, holder
 }

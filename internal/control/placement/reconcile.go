@@ -31,7 +31,7 @@ func (s *Scheduler) reconcile(a *actor) {
 	if s.actors[a.ID] != a {
 		return
 	}
-	if c := a.command; c != nil && c.Kind == Start && c.worker.node.StoreAway && s.now-c.sent > patience {
+	if c := a.command; c != nil && (c.Kind == Start || c.Kind == Salvage) && c.worker.node.StoreAway && s.now-c.sent > patience {
 		a.avoid(c.worker.node)
 		s.abandon(a) // Its head then shows whether the store works for others.
 	}
@@ -297,6 +297,8 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
 		s.noteStop(a, t, h.Epoch)
+	case t.node.StoreAway && s.failovers.cutHolder(a) == t.node: // It may be adopting the cut, and be the last to find the store again.
+		s.failovers.awaitHolder(a)
 	case t.node.StoreAway:
 		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
 	case s.wantsRest(a) || t.node.evicting():

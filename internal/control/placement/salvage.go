@@ -78,8 +78,7 @@ func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 	a.failover.cutWait.roundBegan = fo.s.now
 	switch {
 	case !fo.canCommit(n):
-		a.head, a.retryAt = nil, fo.s.now+cutPoll
-		fo.s.timers.Set(a, a.retryAt)
+		fo.awaitHolder(a)
 	case n == to:
 		return false
 	default:
@@ -87,6 +86,13 @@ func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 		fo.s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
 	}
 	return true
+}
+
+// awaitHolder begins a round of the wait for the holder of an actor's cut.
+func (fo *failovers) awaitHolder(a *actor) {
+	a.failover.cutWait.roundBegan = fo.s.now
+	a.head, a.retryAt = nil, fo.s.now+cutPoll
+	fo.s.timers.Set(a, a.retryAt)
 }
 
 // A cutWait is the account of an actor's wait for its cut's holder, since the actor last ran. Each round of the wait ends with

@@ -11,6 +11,7 @@ import (
 
 // An actor waits for the commit of a provisional cut for as long as that cut is younger than its last generation, within these bounds.
 // The upper one leaves time to run it from that generation within a minute of its host's death.
+// Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
 // An adoption is a Start in which the worker commits the provisional cut that it has as the actor's follower.
@@ -120,12 +121,10 @@ func (a *adoption) claim(s Step) {
 }
 
 func (a *adoption) resolveClaim(s Step, failure error) {
-	a.take(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
+	a.readAfterOutage(s.Owner, a.node.now, func(r Result, _ bool) {
 		switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
 		case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Awaited(r.Head):
 			a.upload(r.Head)
-		case patient && r.Err != nil:
-			a.resolveClaim(s, failure)
 		case patient && r.Head.StandsAs(s.Head.Token):
 			a.claim(s)
 		default:
@@ -136,6 +135,25 @@ func (a *adoption) resolveClaim(s Step, failure error) {
 	})
 }
 
+// readAfterOutage reads the head after a step that began at the time since has failed. It reads until the store answers or the
+// owner's lease lapses. Outage says that a read has failed. The store's return then moves the deadline by all the time since.
+func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then func(r Result, outage bool)) {
+	var read func(outage bool)
+	read = func(outage bool) {
+		a.take(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
+			if r.Err != nil && a.node.grants(owner.Lease) {
+				read(true)
+				return
+			}
+			if outage && r.Err == nil {
+				a.until += a.node.now - since
+			}
+			then(r, outage)
+		})
+	}
+	read(false)
+}
+
 func (a *adoption) upload(claimed heads.Head) {
 	a.plan.Epoch = claimed.Epoch
 	a.own(claimed)
@@ -144,6 +162,12 @@ func (a *adoption) upload(claimed heads.Head) {
 		a.become(Restoring)
 		a.do(Step{Kind: Rebuild, Plan: a.plan}, a.joinRebuild)
 	}
+	a.store(claimed)
+}
+
+// store uploads the cut, and does so again if an outage has made that fail.
+func (a *adoption) store(claimed heads.Head) {
+	began := a.node.now
 	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
 		a.afterRebuild(func() {
 			if r.Provisional.Generation > 0 {
@@ -151,9 +175,18 @@ func (a *adoption) upload(claimed heads.Head) {
 			}
 			if r.Err == nil {
 				a.settle(Step{Kind: Adopt})
-			} else {
-				a.runFrom(claimed)
+				return
 			}
+			a.readAfterOutage(a.owner, began, func(r Result, outage bool) {
+				switch {
+				case r.Err == nil && !r.Head.HeldBy(a.owner, claimed.Epoch):
+					a.fail(heads.ErrFenced)
+				case r.Err == nil && outage:
+					a.store(claimed)
+				default:
+					a.runFrom(claimed)
+				}
+			})
 		})
 	})
 }
@@ -161,16 +194,21 @@ func (a *adoption) upload(claimed heads.Head) {
 // settle takes an Adopt or a Forgo. If neither gets an answer, the instance ends and the head is given up, by a swap that rules both out.
 func (a *adoption) settle(s Step) {
 	s.Owner, s.Epoch, s.Cut = a.owner, a.head.Epoch, a.cut
+	began := a.node.now
 	a.do(s, func(r Result) {
 		switch {
 		case r.Err == nil:
 			a.runFrom(r.Head)
 		case errors.Is(r.Err, heads.ErrFenced) || s.Kind == Forgo:
 			a.fail(r.Err)
-		case a.node.now < a.until:
-			a.settle(Step{Kind: Adopt, Delay: retryAfter})
 		default:
-			a.settle(Step{Kind: Forgo})
+			a.readAfterOutage(a.owner, began, func(r Result, outage bool) {
+				if a.node.now < a.until || outage && r.Err == nil {
+					a.settle(Step{Kind: Adopt})
+				} else {
+					a.settle(Step{Kind: Forgo})
+				}
+			})
 		}
 	})
 }
