@@ -136,9 +136,12 @@ func TestANumberIsKeptOnlyForOneWhoMayComeBack(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		set.Close()
 		var kept bool
-		err = set.pool.inside(func() error { kept = (&Set{user: "another"}).keptForAnother(devs[0]); return nil })
-		if set.Close(); err != nil || kept != want {
+		err = withPool(func(p *pool) error {
+			return p.inside(func() error { kept = (&Set{user: "another"}).keptForAnother(devs[0]); return nil })
+		})
+		if err != nil || kept != want {
 			t.Errorf("%s: kept is %v: %v", user, kept, err)
 		}
 	}
