@@ -21,3 +21,25 @@ An actor that was never saved has no generation to go back to, and a head cannot
 **Left.** Nothing is kept if the files take longer than that, if a follower has a cut that the store lacks, which is worth more, or if the host dies.
 
 **Test.** `TestAForcedDrainKeepsTheFilesOfAnActorThatCannotBeSaved`. Its first version wrote the file in the command that had waited for the refusal. A cut then held that command, which wrote the file again after the restore, and that looked like a mixture of two instants.
+
+## Attempt to break it
+
+A model that had not written it found one wrong answer.
+
+**A durable request took effect twice.** A server with `--durable-connections`, which had never been saved, noted a request in a file. After a forced drain it started again on that file, and the gateway replayed the request, because the generation was marked `first`. The client was told of two entries. At d18bb8b5 there was one.
+
+| Option | Verdict |
+|---|---|
+| Keep the files, and reset the connections | The client would repeat the request, with the same result |
+| Keep the files beside an empty start | A head cannot name no generation |
+| Keep no files of such an actor | Chosen. Nothing that it did has left it, and its anchors have all its input |
+
+So `first` now marks only a fork or an import. `TestAForcedDrainBeforeTheFirstCommitAppliesADurableRequestOnce` failed before.
+
+| Held | How we know |
+|---|---|
+| A durable command on an actor that starts again on its files runs once. One that had ended gives its result, and one that ran fails with code 137 | Run |
+| Neither retention nor the old writer's collection takes the generation that is committed again. That writer no longer owns the head | Read |
+| A follower's cut is spared by the same test that leaves the head for it to claim | Read |
+
+By reading, one flaw is left. If a restart is set aside before it is confirmed, and then undone, the restart's own generation keeps the new command. The actor itself gets the old one.

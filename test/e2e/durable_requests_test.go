@@ -103,3 +103,24 @@ while True: s.send(s.recv(1))`, "--durable-connections")
 	c.Run("fault", "heal", "worker-1")
 	awaitEcho(t, far)
 }
+
+// The server notes a request in a file and answers with that file. Until its worker is drained it cannot be saved.
+func TestAForcedDrainBeforeTheFirstCommitAppliesADurableRequestOnce(t *testing.T) {
+	t.Parallel()
+	const server = `
+import os, socket
+l = socket.create_server(("", 7000))
+refused = os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
+c = l.accept()[0]
+first = c.recv(1)
+with open("ledger", "ab") as f: f.write(first)
+print("got", first.decode())
+c.recv(1); os.close(refused); c.send(b"%d" % os.path.getsize("ledger")); c.recv(1)`
+	c := localtest.Start(t, "--workers=2", "--lease=5s")
+	c.Run("run", "--name=a", "--node=worker-1", "--port=7000", "--durable-connections", "--interval=0", "--", "python3", "-uc", server)
+	conn := beginPair(t, c, "x")
+	if _, err := c.Try("node", "drain", "worker-1", "--timeout=100ms", "--force"); err == nil {
+		t.Fatal("the drain tells of no loss")
+	}
+	endPair(t, conn, "1")
+}

@@ -23,6 +23,11 @@ func (in *Instance) SetFilesAside(ctx context.Context) error {
 	if err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.flush(ctx)); err != nil || in.readStatus().CutHolder != "" {
 		return err
 	}
-	_, err := in.commitFiles(ctx, snapshot.CommitOptions{Aside: true}, in.writer.Load().Upload)
+	writer := in.writer.Load()
+	// An actor that was never saved would start again on these files, and be replayed the durable requests whose effects they hold.
+	if in.record.Spec.DurableConnections && writer.Head().Generation == 0 {
+		return nil
+	}
+	_, err := in.commitFiles(ctx, snapshot.CommitOptions{Aside: true}, writer.Upload)
 	return err
 }

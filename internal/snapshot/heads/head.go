@@ -137,7 +137,7 @@ type Kept struct {
 	Final bool `json:"final,omitempty"`
 	// Afresh marks a restart: only the files and output count, and the actor's program is started on them.
 	Afresh bool `json:"afresh,omitempty"`
-	// First marks a generation from [Head.SetAside] that stands for the actor's start: no instance of it has been saved.
+	// First marks a generation from [Head.SetAside] that is still the source's of a fork or an import.
 	First bool `json:"first,omitempty"`
 	// Template marks a shared actor's generation in another tenant's copy. Its logs, events and ended commands are not the copy's.
 	Template bool `json:"template,omitempty"`

@@ -7,7 +7,7 @@ func (h *Head) SetAside(was Head) {
 	files, again := h.Latest(), was.Latest()
 	h.leave()
 	if was.Generation == 0 {
-		h.Kept[len(h.Kept)-1].First, h.Needs = true, nil
+		h.Needs = nil
 	} else {
 		again.Name, again.First, again.Age = "", was.Borrowed(), max(files.agreed().Sub(again.Instant()), 0)
 		h.Push(again)
