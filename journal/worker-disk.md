@@ -37,7 +37,7 @@ Four formulas shared the disk: a quarter of the free room for suspended actors' 
 Volumes were sized from what was free, so a burst of writes was refused room that copies held. No worker knew of another on its disk, and the store kept history until its own share was 75%.
 
 Package `capacity` now sizes volumes as if no copy were there. Each copy has a claim and a kind, is admitted up to 80% of the spare room, and is given up beyond 90%, earliest kind first.
-The quarter that the largest volume must leave covers the time that this takes. Nodes on one disk publish their accounts in `shared-disk`. A store node there counts as short of room once a worker has less to spare than the node holds.
+The quarter that the largest volume must leave covers the time that this takes. Nodes on one disk publish their accounts in `shared-disk`. A store node there counts as short of room once a worker has less to spare than three times what the node holds.
 
 `TestOneBurstOfWritesGetsTheRoomOfCopies` at first gave the writer 75 MiB of 256, where 185 were expected. The test was wrong: each worker's copy of its own program took 79 MiB of that disk.
 
@@ -51,9 +51,10 @@ A whole local cluster ran on a tmpfs of 3 GiB, with one actor that rewrote 10 MB
 | The writer adds 480 MiB of random bytes, so that the store fills the disk | No actor's write failed. The store refused the checkpoints of the two large actors, and saved the small ones. |
 | Another program takes every free byte for 12 s, from the moment at which a dead worker's lease ends | Both of its actors were restored, no sum or length was wrong, and saving went on once there was room. |
 
-**The store's garbage goes too late for a fast writer.** In the first trial the three nodes held 630 MiB of history and dead bytes when the writer was refused, and had freed them within 10 s.
-In the second, the busy actor's follower lost its copy up to 4 s before as much came free. The store has one replica's size as its warning, which was about 3 s here, and collection takes longer.
-A warning of three replicas would have come early enough, but takes the history of a local cluster whose store has only half of its room. It was not tried.
+**The store's garbage went too late,** while it counted as short only once less than one replica was spare, as in those rows. In the first trial the three nodes held 630 MiB of history and dead bytes when the writer was refused, and had freed them within 10 s.
+In the second, the busy actor's follower lost its copy up to 4 s before as much came free. That warning was about 3 s here, and collection takes longer.
+With three replicas as the warning, the first writer got 1,201 MiB, and 10 s later the store had freed only 18 more. In the second trial the follower's copy was still there at 240 MiB, where it had gone by 180.
+The price is that a local cluster gives up unnamed history once its store has half of its room, and not three quarters. No write waits for collection, so a writer that outruns the warning is still refused (`TestAStoreMakesRoomForTheWorkersOnItsDisk` has the threshold).
 
 **A dead worker's copies stay** on a shared disk until it starts again.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -186,6 +187,32 @@ func TestDeadNodesDoNotFillTheirZone(t *testing.T) {
 				}
 			}
 			c.settle(true)
+		})
+	}
+}
+
+func TestAStoreMakesRoomForTheWorkersOnItsDisk(t *testing.T) {
+	t.Parallel()
+	const size = 32 << 20
+	c, shared := newCluster(t, 3, onDisk), t.TempDir()
+	for i, n := range c.nodes {
+		n.cfg.SharedDisk = shared
+		c.start(i)
+	}
+	c.waitReady()
+	client := c.nodes[0].s3
+	must(client.Put(t.Context(), "large", content(1, size), blob.Condition{}))
+	worker := must(room.OpenNeighbours(shared, "worker", c.nodes[0].cfg.Dir))
+	for _, step := range []struct {
+		spare int64
+		want  blob.Room
+	}{{size * 5 / 2, blob.Short}, {size * 100, blob.Ample}} {
+		c.eventually(fmt.Sprintf("with %d bytes to spare", step.spare), func() error {
+			must(0, worker.Publish(room.Account{Spare: step.spare}))
+			if got := client.Room(t.Context()); got != step.want {
+				return fmt.Errorf("its room is %v, want %v", got, step.want)
+			}
+			return nil
 		})
 	}
 }

@@ -28,9 +28,9 @@ func (svc *Service) MeasureRoom(workers []room.Account) {
 	}
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
 	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
-	// Workers refuse their actors' writes long before the disk is full, so history and dead bytes go once the room
-	// that they have to spare is less than one replica: then a store on that disk alone has three quarters of what it may take.
-	if slices.ContainsFunc(workers, func(a room.Account) bool { return a.Spare < used }) {
+	// Workers refuse their actors' writes long before the disk is full, and collection takes seconds. So history and dead bytes
+	// go once the workers have less to spare than all replicas take, which may all lie on that disk.
+	if slices.ContainsFunc(workers, func(a room.Account) bool { return a.Spare < roster.Copies*used }) {
 		mine.Share = max(mine.Share, shortFrom)
 	}
 	mine.Dead = svc.blobs.Shards().Dead()
