@@ -51,3 +51,17 @@ A direct commit and a promotion's now share one `Swap` and one `Book`. An exit s
 `test/sim` runs the machine with the real `sched.Plan`, `life` and `placement`. It checks that each generation descends from the one before, that an acknowledgment holds all that preceded its request, that one upload is under way at most, and that no change is forgotten before its cut is kept.
 It has eleven faults at each of seven steps, and random faults on actors that turn hot and calm: 236 acknowledged checkpoints, 612 promotions and 34 adoptions in 30 seeds. It catches five planted bugs.
 Its follower takes no early offers, and its spool does not fill a disk.
+
+## Attempt to break it
+
+A model that had not written it compared `save`, `ship`, `replica`, `restore` and their driver with d18bb8b5, path by path. It found no hang, no stale grant, no cut without its `Settle`, and no acknowledgment without a commit. [The check of promises](promise-check.md#after-the-save-machine) ran on the result.
+
+| Looked for | Why it holds |
+|---|---|
+| A promotion that is granted beside a requested one | The scheduler grants none during a cut, and `finish` declines an earlier grant before `End` |
+| A request that a routine cut answers, or swallows | `Ask`, `Begin` and the taking of requests now run on one goroutine |
+| A caller that waits for a machine which has stopped | Each submission also waits for `stopped`, and each request for the instance's end |
+| An exit's `Flush` behind a held cut | `life` thaws first, and a forced stop keeps no files then |
+| `Choose` against the tests of `plan.Why` that it replaced | The same in each case |
+
+One wake-up can be lost, at the cost of one period of a batch. A request that arrives between the end of a routine upload and the next reading of the mail does not hurry that commit. It was left.

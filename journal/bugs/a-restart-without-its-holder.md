@@ -27,3 +27,11 @@ If both died within a second, or the holder while no worker ran, the sockets wer
 None was built. The chosen way errs to both sides: an open connection is marked although its program can read the error, and one that was made in the last 20 ms before both deaths is missed.
 
 **Tests.** `TestDurableConnectionsOutliveTheDeathOfTheirWorkerAndItsHolder` and `TestAnExitIsNoSuccessIfItsHolderHasDiedWithAClosedConnection`.
+
+### Attempt to break it
+
+A model that had not written it read the inventory and the exit's `GiveUp`, and ran no fault against them.
+
+**A write that the disk refused was never repeated.** After a moment of a full disk, the file lacked a long connection for as long as the far ends stayed the same. It is now tried each second: `TestAnInventoryThatTheDiskHasRefusedIsWrittenLater`.
+
+Two windows are left. A worker that is stopped before it has recovered its actors overwrites the last inventory. And a far end stays listed for up to a second after its last connection, which can only mark too much.

@@ -27,3 +27,7 @@ These were looked for by reading.
 | The answer comes on another connection than the request, as in MCP's older transport over server-sent events | **Open.** `TestKnownAnAnswerOnAnotherConnectionOutlivesItsInstance` |
 
 The last cannot be told from a model's reply under TLS. Resetting every connection to a far end that has heard from the dead instance would cover one server at one address. But it would end all other replies of an agent that asks its model in parallel, and not cover a broker, a second address or a row that is read back. Only holding the request back covers those, which durable connections do. That rule was not built, and its cost was not measured.
+
+## Attempt to break it
+
+A model that had not written the fix ran the tester's script five more times, at a load of about 100. Every echo was exact through 13 deaths.

@@ -14,3 +14,7 @@
 | E2B's protocol has only a message | It has no exit code for a sandbox, and a command's was never rewritten |
 
 **Tests.** `TestAnUnconfirmedEndLeavesTheExitCodeAlone` was a known issue. Each test of last bytes now expects the code 0, the flag, and the wait's result. `TestLostLastBytesFollowTheirActorAndNoFork` follows the flag into the feed and through restarts.
+
+## Attempt to break it
+
+A model that had not written it ran the tester's script once, which got the code 0. By reading, a rollback clears the flag, an undone restart gives it back, and no view has it without an exit code.

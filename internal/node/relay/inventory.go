@@ -33,6 +33,8 @@ type inventory struct {
 	// stale says that the file differs. grown is signalled when it lacks a stake, which cannot wait.
 	stale bool
 	grown chan struct{}
+	// refused says that the last write of the file has failed, and is to be repeated.
+	refused bool
 }
 
 func newInventory() inventory {
@@ -73,16 +75,20 @@ func (v *inventory) remove(key string) {
 // saveInventory holds no lock while it writes, so that no connection waits for the disk.
 func (h *holder) saveInventory() {
 	h.mu.Lock()
-	stale := h.inventory.stale
+	stale, refused := h.inventory.stale, h.inventory.refused
 	h.inventory.stale = false
 	stakes := slices.Collect(maps.Keys(h.inventory.counts))
 	h.mu.Unlock()
-	if !stale {
+	if !stale && !refused {
 		return
 	}
-	if err := statefile.Save(filepath.Join(h.dir.Name(), inventoryFile), stakes); err != nil {
+	err := statefile.Save(filepath.Join(h.dir.Name(), inventoryFile), stakes)
+	if err != nil && !refused {
 		slog.Warn("a loss of held connections would go unnoticed", "error", err)
 	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.inventory.refused = err != nil
 }
 
 // keepInventory returns when ctx ends.
