@@ -42,4 +42,7 @@ So `first` now marks only a fork or an import. `TestAForcedDrainBeforeTheFirstCo
 | Neither retention nor the old writer's collection takes the generation that is committed again. That writer no longer owns the head | Read |
 | A follower's cut is spared by the same test that leaves the head for it to claim | Read |
 
+**A second forced stop took a never saved actor back** to the files of the first, although it had no processes to gain there, and its `loss` event did not name the newer ones.
+It now starts on its last files each time, and the event of an actor that goes back to a restart names them. A SQLite log, a dirty shared mapping and 150 MiB of new data were whole in each generation that was set aside.
+
 By reading, one flaw is left. If a restart is set aside before it is confirmed, and then undone, the restart's own generation keeps the new command. The actor itself gets the old one.

@@ -251,4 +251,15 @@ while True:
 		}
 		c.Run("fsck", name)
 	}
+
+	// No process of that actor has been saved yet, so it has nothing to go back to at a second drain either.
+	c.Run("rm", "refused", "busy", "fork")
+	c.Run("exec", "unsaved", "--", "python3", "-c", `import os, signal
+os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
+open("later", "w").write("work")
+if not os.fork(): os.closerange(0, 3); signal.pause()`)
+	c.Run("node", "uncordon", "worker-1")
+	expectRefusal(t, c, "starts again on its last files", "node", "drain", "worker-2", "--timeout", "100ms", "--force")
+	c.Await("unsaved", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-1" })
+	c.Run("exec", "unsaved", "--", "test", "-s", "later")
 }

@@ -25,7 +25,7 @@ func (in *Instance) SetFilesAside(ctx context.Context) error {
 	}
 	writer := in.writer.Load()
 	// An actor that was never saved would start again on these files, and be replayed the durable requests whose effects they hold.
-	if in.record.Spec.DurableConnections && writer.Head().Generation == 0 {
+	if in.record.Spec.DurableConnections && writer.Head().NeverSaved() {
 		return nil
 	}
 	_, err := in.commitFiles(ctx, snapshot.CommitOptions{Aside: true}, writer.Upload)

@@ -168,7 +168,7 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []comm
 		if loss := head.LastLoss(); loss.Files != 0 && loss.Files == in.record.RestoredFrom {
 			note = "its last instance ended before its processes were ever saved, so it has started again on its files"
 		} else if in.record.RestoredFrom > 0 {
-			note = "its last instance ended before it was saved, so it has gone back to its restart"
+			note = "its last instance ended before it was saved, so it has gone back to its restart" + loss.DescribeFiles()
 		}
 		in.event("loss", "%s", note)
 		err = in.logs.Append(outlog.System, fmt.Appendf(nil, "%s, epoch %d\n", note, head.Epoch))
