@@ -42,3 +42,17 @@ gdb remembers the inode number of its own mount namespace, and a restore changes
 It puts its old breakpoints into the new program, which crashed in both tries. That needs no event stop, and `set sysroot /` avoids it. The kernel gives out the lowest free number, and no call chooses one. `TestKnownARestoredGDBCannotOpenANewExecutable` shows it.
 
 **Tests.** `TestAThreadThatItsDebuggerHoldsAtAnEventIsSaved` and `TestGDBKeepsItsCatchpointsThroughMoves`.
+
+## Attempt to break it
+
+A model that had not written it found no wrong answer. Each program also ran without checkpoints, and the outputs were compared.
+
+| Program | Through | Result |
+|---|---|---|
+| `strace -f` of a shell's loop of forks, of Python's threads with subprocesses, and of a job that is stopped and continued beside slow `vfork`s | Over 140 generations and 21 to 30 moves each; again with 4 deaths of the host | The same output. The trace has the calls of the `vfork`'s page |
+| `strace --seccomp-bpf`, and `strace` into a slow pipe | 15 and 8 moves | The right output |
+| gdb at catchpoints, then `stepi`, `finish`, `next`, a call, `catch syscall`, a watchpoint, `signal`, `detach`, `kill`, or following the child | Checkpoints alone, and moves | The same, but for steps in that page. A restored gdb warns of "different PID namespaces" at its next `run` |
+| Paths of 4,080 to 4,103 bytes and of 250 kB, after a rename, as a root, in `/tmp`, `/dev/shm` and a sandbox; self-connected sockets of both families, with urgent data or shut down | A checkpoint and 2 moves | Whole. A long path that is mapped, deleted, a FIFO or a socket is refused by name |
+
+gdb with `schedule-multiple` hung without any checkpoint, so that comparison says nothing.
+`TestAnActorThatCannotBeSavedLeavesTheBufferToItsNeighbours` still fails without the stage's eviction, now that its refusal is an eventfd's `O_PATH`.

@@ -22,3 +22,8 @@ Three things keep it from thawing the wrong actor:
 **Cost.** 9 µs an actor and pass (`BenchmarkLookAtAFreezer`), at four or more passes a second. A stray freeze lasts up to 0.35 s. A wait with a timeout that it interrupts may fail with `EINTR`, as no preview tells when that began. An operator can no longer freeze a single actor through its cgroup.
 
 **Tests.** `TestAStrayFreezeIsEndedAndFailsNoWait` fails without the fix. `TestAnOldReadingOfTheTableThawsNoActor`, `TestAStrayThawIsEnded` and `TestAFreezeFurtherUpIsLeftAlone` guard the other side.
+
+## Attempt to break it
+
+A plain and a traced actor went on, in the same epoch, through 33 stray freezes, three stopped and three killed watchdogs, and a restart of the worker. A hung worker's actors were frozen, and failed over.
+Nearly every stray freeze failed an `epoll_wait` that had a timeout, as the cost above allows. The manual now says so.
