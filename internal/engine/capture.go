@@ -99,6 +99,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if k.CPU = LocalCPU(); err == nil {
 		c.keepProcessor(&k.state)
 	}
+	k.CPU.Inside = c.clusterVersion() < version.StandInRandom && insideVDSO(p.Procs) != nil
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	k.Wall = time.Duration(wallclock.Now().UnixNano())

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/task"
 )
@@ -64,6 +65,29 @@ func TestAClockReadingThatARestoreInterruptsIsOfOneHost(t *testing.T) {
 			out.Succeed()
 		})
 	}
+}
+
+func TestAWorkerOfVersion6IsToldOfAThreadInsideTheVDSO(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/stopped_vdso.c", strconv.Itoa(unix.CLOCK_MONOTONIC))
+	out.Expect("<<stopped>>")
+	told := func() bool {
+		var s struct{ CPU struct{ Inside bool } }
+		must(t, cbor.Unmarshal(a.Cut().State, &s))
+		return s.CPU.Inside
+	}
+	if told() {
+		t.Error("a cut is marked although no such worker is left")
+	}
+	a.Version = version.Oldest
+	a.Failover()
+	if !told() {
+		t.Error("such a worker would finish the call on any kernel")
+	}
+	a.Failover()
+	out.Send("\n")
+	out.Succeed()
 }
 
 func TestAClockReadingThatAHandlerHoldsOnAnotherStackIsOfOneHost(t *testing.T) {

@@ -21,3 +21,9 @@ source, and the test checks it only when it runs on such a kernel.
 
 **A wrong guess.** I expected no covered instruction on Linux 7.3. Its two `futex_robust_list` functions are too short for a detour. They read no
 data, so a stand-in now leaves them as they are. The kernel then does not repair a thread that it interrupts in that copy, as on a kernel without them.
+
+## Attempt to break it
+
+Without `Features.Inside`, a worker of version 6 on another kernel would take such a cut of a newer worker, and its stand-in still returns zeros from `getrandom`.
+So the state keeps the mark until the cluster has version 7 (`TestAWorkerOfVersion6IsToldOfAThreadInsideTheVDSO`). Placement is not told: the old worker's restore fails, and another is tried.
+This was found by reading, and not run on two kernels.

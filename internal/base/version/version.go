@@ -45,6 +45,9 @@ const TmpfsOnVolume Version = 7
 // SandboxBootID is the first version whose workers save the mount of the actor's boot id on a sandbox's proc.
 const SandboxBootID Version = 7
 
+// StandInRandom is the first version whose workers finish a getrandom that was under way in another kernel's vDSO. Earlier ones return zeros.
+const StandInRandom Version = 7
+
 // Of returns the version that a stored number stands for. A stopped cluster of any older version goes on at [Oldest].
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -30,6 +30,8 @@ type Features struct {
 	VDSO []string `json:"vdso,omitempty" cbor:",omitempty"`
 	// Build tells one vDSO from another. A host that gives none is not judged by its vDSO.
 	Build string `json:"vdso_build,omitempty" cbor:",omitempty"`
+	// Inside says that a thread was stopped in the middle of the vDSO. Only a worker of version 6 heeds it, and then refuses another Build.
+	Inside bool `json:"-" cbor:",omitempty"`
 	// CanFault says that the host can have CPUID raise SIGSEGV, and Faults that a thread has asked for that.
 	// They are apart since a host's own features stand for the needs of an actor that has yet to tell them.
 	CanFault bool `json:"can_fault,omitempty" cbor:"-"`
