@@ -43,3 +43,7 @@ An older node that is cut off during that look is shut out afterwards, which cos
 - The upgrade tests from d18bb8b5 in both orders. The longest request took 0.9 s. `TestUpgradeKeepsAHotActorFollowed` is new.
 
 The suite has the leader's refusals (`TestNodesBelowTheOldestVersionAreRefused`, `TestAnOutdatedIndexIsLedOnlyIfNoOldNodeCalls`). The exits of a worker, a gateway and a store node were seen only in those runs.
+
+## Review
+
+The rewritten assertions are as strict as before, and no reader of the store, the snapshots or the index was deleted. The reader of single notes had lost its only test, and has `TestASingleNoteOfVersion5IsRead`.

@@ -25,3 +25,12 @@ func TestALeaderOfVersion4IsKnownByItsCount(t *testing.T) {
 		}
 	}
 }
+
+func TestASingleNoteOfVersion5IsRead(t *testing.T) {
+	var x Contents
+	const key = "/stet/v1/index/notes/1"
+	must(t, x.add(nil, key, []byte(`{"key":"1","indexed":true}`)))
+	if len(x.Notes[key]) != 1 || x.Notes[key][0].Key != "1" {
+		t.Errorf("it is read as %+v", x.Notes)
+	}
+}
