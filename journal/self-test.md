@@ -17,3 +17,16 @@ So a new build that is installed without a reboot is not tried.
 **It has no memory limit,** because on cgroup v2 a limit moves every process of the caller's group into a leaf, and `doctor` runs in somebody's login.
 
 **Cost.** 0.45 to 0.72 s in three runs at a load of over 100. `stet up` does not run it besides its workers.
+
+## Attempt to break it
+
+**Held.** A worker that got SIGKILL, SIGTERM, `fault kill`, `fault restart` or `down` in the middle left no process, mount or cgroup after its next start.
+Relative, linked and long directories passed, as did a `noexec` tmpfs, a disk of 20 MiB, `sandboxes: deny`, and 24 workers at once on four cores.
+
+**Broke.**
+
+- A `doctor` that got SIGHUP or SIGKILL left its sandbox, block server, loop device and mount for good. Its directory is now locked, and the next run clears an unlocked one
+  (`TestTheNextRunClearsAwayAKilledOneAndNoOther`). A first form removed the volume before the sandbox, which left the loop device.
+- Ctrl-C, and a `TMPDIR` that was missing or full, gave the advice to use another kernel.
+
+**Left.** A worker whose `/usr` is on an overlay now exits, although actors with an image would not need that directory. The manual already rules such a host out.

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,9 @@ func (a *app) doctor() *cobra.Command {
 		Use: "doctor", Short: "Check what this host lacks to run actors", Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			results := doctor.RunWithActor(cmd.Context())
+			if err := context.Cause(cmd.Context()); err != nil { // An interrupted check says nothing of the host.
+				return err
+			}
 			return errors.Join(needs(results), a.report(results, func(w io.Writer) {
 				for _, r := range results {
 					switch {

@@ -99,14 +99,8 @@ func RunWithActor(ctx context.Context) []Result {
 	if slices.ContainsFunc(results, Result.Fails) {
 		return results
 	}
-	try := func() error {
-		dir, err := os.MkdirTemp("", "stet-doctor-")
-		if err != nil {
-			return err
-		}
-		return errors.Join(selftest.Run(ctx, dir), os.Remove(dir))
-	}
-	return append(results, run([]check{{"a real actor", try, "use another kernel, and report this"}})...)
+	try := func() error { return selftest.RunInTemp(ctx) }
+	return append(results, run([]check{{"a real actor", try, "give TMPDIR a few MiB of room; if it has them, use another kernel, and report this"}})...)
 }
 
 // Fails reports whether no actor can run without it.

@@ -29,6 +29,8 @@ const (
 	// patience is far more than it takes on a busy host.
 	patience = 2 * time.Minute
 	session  = "test"
+	// volumeDir and sandboxDir have the names under which a worker looks for remains.
+	volumeDir, sandboxDir = "volume", "sandbox"
 	// program keeps its argument in memory and in a file, and shows both once it gets a line.
 	program = `kept=$1; echo "$1" >/kept; echo; read -r line; read -r stored </kept; echo "$kept $stored $line"`
 )
@@ -76,12 +78,12 @@ func (a *actor) open(ctx context.Context, needs engine.Needs, base volume.Opener
 	if err != nil {
 		return err
 	}
-	if a.volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: filepath.Join(a.dir, "volume"), Size: Room, Base: base, Brief: true}); err != nil {
+	if a.volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: filepath.Join(a.dir, volumeDir), Size: Room, Base: base, Brief: true}); err != nil {
 		return err
 	}
 	// It has no limits, for which the caller's neighbours would be moved to another cgroup.
 	a.sandbox, err = sandbox.Start(ctx, sandbox.Config{
-		ID: a.id, Hostname: session, Dir: filepath.Join(a.dir, "sandbox"), Root: a.volume.Path(), Init: stub.ELF(), Brief: true,
+		ID: a.id, Hostname: session, Dir: filepath.Join(a.dir, sandboxDir), Root: a.volume.Path(), Init: stub.ELF(), Brief: true,
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 		Nests: engine.CanNest() == nil, Landlock: engine.CanLandlock() == nil,
 	})

@@ -2,9 +2,12 @@ package selftest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const withoutTool = "selftest-without-a-tool"
+const withoutTool, untilKilled = "selftest-without-a-tool", "selftest-until-killed"
 
 func TestMain(m *testing.M) {
 	reexec.Register(withoutTool, func() {
@@ -20,6 +23,20 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 		fmt.Println(Run(context.Background(), os.Args[1]))
+	})
+	reexec.Register(untilKilled, func() {
+		dir := os.Args[1]
+		lock, err := lockOwn(dir, unix.LOCK_EX)
+		if err != nil {
+			panic(err)
+		}
+		defer lock.Close()
+		a := &actor{id: filepath.Base(dir), dir: filepath.Join(dir, "first")}
+		if err := a.start(context.Background()); err != nil {
+			panic(errors.Join(err, a.close()))
+		}
+		fmt.Println(a.sandbox.Pid())
+		_, _ = io.Copy(io.Discard, os.Stdin)
 	})
 	if !reexec.Init() {
 		os.Exit(m.Run())
@@ -55,5 +72,38 @@ func TestAHostOnWhichNoActorStartsFails(t *testing.T) {
 	cmd.SysProcAttr.Unshareflags = unix.CLONE_NEWNS
 	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasPrefix(string(out), "start an actor: ") || !strings.Contains(string(out), "mke2fs") {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestTheNextRunClearsAwayAKilledOneAndNoOther(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Setenv("TMPDIR", shortDir(t))
+	dir, err := os.MkdirTemp("", temporaryPrefix)
+	check(err)
+	cmd := reexec.Command(untilKilled, dir)
+	_, err = cmd.StdinPipe()
+	check(err)
+	out, err := cmd.StdoutPipe()
+	check(errors.Join(err, cmd.Start()))
+	var pid int
+	_, err = fmt.Fscan(out, &pid)
+	check(err)
+	runs := func() bool {
+		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+		return err == nil
+	}
+	if err := RunInTemp(t.Context()); err != nil || !runs() {
+		t.Errorf("a run has harmed its neighbour, or failed: %v", err)
+	}
+	check(cmd.Process.Kill())
+	_ = cmd.Wait() // It reports the kill.
+	check(RunInTemp(t.Context()))
+	if runs() {
+		t.Error("the killed run's sandbox is left")
 	}
 }
