@@ -14,7 +14,8 @@
 exits is restarted anyway. Two cases must not exit, so they skip it: a restart within a boot (actors are running, and wait for a lease), and a full disk (only a running worker clears it).
 So a new build that is installed without a reboot is not tried.
 
-**It has no memory limit,** because on cgroup v2 a limit moves every process of the caller's group into a leaf, and `doctor` runs in somebody's login.
+**It has limits.** At first it had none, because on cgroup v2 a limit moves every process of the caller's group into a leaf, and `doctor` runs in somebody's login.
+It then failed on both of Debian's kernels with cgroup v2 alone: a cut reads `memory.stat`, and enabling only the cpu controller in a group with processes makes that a threaded one, below which no process can start.
 
 **Cost.** 0.45 to 0.72 s in three runs at a load of over 100. `stet up` does not run it besides its workers.
 

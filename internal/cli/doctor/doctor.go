@@ -1,5 +1,5 @@
 // Package doctor finds out what a host lacks to run Stet. It tries each
-// facility where it can, and leaves the host as it was.
+// facility where it can, and leaves the host as it was, but for moving the processes of its own cgroup into a leaf.
 package doctor
 
 import (

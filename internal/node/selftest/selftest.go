@@ -81,9 +81,9 @@ func (a *actor) open(ctx context.Context, needs engine.Needs, base volume.Opener
 	if a.volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: filepath.Join(a.dir, volumeDir), Size: Room, Base: base, Brief: true}); err != nil {
 		return err
 	}
-	// It has no limits, for which the caller's neighbours would be moved to another cgroup.
+	// With cgroup v2 only limits bring the controllers that a cut reads. For those the caller's cgroup is vacated, as for any actor.
 	a.sandbox, err = sandbox.Start(ctx, sandbox.Config{
-		ID: a.id, Hostname: session, Dir: filepath.Join(a.dir, sandboxDir), Root: a.volume.Path(), Init: stub.ELF(), Brief: true,
+		ID: a.id, Hostname: session, Dir: filepath.Join(a.dir, sandboxDir), Root: a.volume.Path(), Init: stub.ELF(), Brief: true, Memory: 256 << 20, Pids: 64,
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 		Nests: engine.CanNest() == nil, Landlock: engine.CanLandlock() == nil,
 	})
