@@ -143,3 +143,21 @@ The builds ran alternately on 8 cores of an otherwise idle machine of 32 (AMD EP
 
 Fifty processes pause longer in every pair, by 0.1 to 0.8 ms at the median and 0.7 to 1.4 at worst. First cuts range higher too. The other three shapes differ in both directions.
 Ninety cuts of a shape cannot show a rare long pause: an earlier run of version 5 had one of 105 ms with a single thread, and neither build had its like here. The other shapes, and the fixes after 6d1655b2, were not timed.
+
+## Version 7's first fixes and the save machine
+
+d18bb8b5 and b8b307a4 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC). The agents have half the reference worker's size, and each found its state right.
+
+    stet bench --actors 13 --memory 512MiB --files 200MiB --workloads c,node,python --workers 2 --windows 0 --drains 0 --rest 10s --settle 12s --deaths 2
+
+| Each run's | d18bb8b5 | b8b307a4 |
+|---|---|---|
+| p99 of seconds lost, which is the hot agent's worse death | 3.39, 6.93, 3.28 | 5.14, 4.35, 4.35 |
+| The hot agent's better death | 3.20, 2.83, 2.87 | 3.73, 4.22, 3.80 |
+| The hot agent, had it died at its oldest cut | 5.03, 8.16, 5.88 | 5.14, 6.21, 6.27 |
+| Median of seconds lost | 1.91, 2.42, 2.03 | 2.18, 2.25, 2.03 |
+| Median pause of typical agents (ms) | 6.3, 6.4, 6.6 | 5.9, 5.3, 4.7 |
+| Slowest acknowledgment (ms) | 46, 141, 355 | 48, 49, 473 |
+| Seconds that the machine's processors waited for their host | 4, 83, 5 | 10, 8, 10 |
+
+All six of the hot agent's deaths lost more than five of d18bb8b5's six, by about a second. At its oldest cut the two are alike, so the moments of the deaths may explain it. It was not traced.

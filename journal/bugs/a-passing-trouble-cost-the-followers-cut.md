@@ -54,4 +54,5 @@ All of this was in the simulator, and none on a cluster.
 After a failed step, an adoption now reads the head until the store answers. If a read has failed, the deadline moves by the time since that step began, and the step is repeated.
 A follower cannot tell whether it alone lacks the store. The leader can, and evicts the adoption once `cutWait` has run out. Before, it evicted at once, which would cost the cut of a follower that is the last to find the store again.
 
-A failed upload is still final if the next read of the head succeeds. That is the first suspect for the store that flaps.
+A failed upload was still final if the next read of the head succeeded. It is now repeated three times within the deadline, and the store that flaps
+loses the cut in 6 of 200 seeds, where it lost 32. In the two that were traced, the holder gives up its instance and then has its lease closed. Why was not found.

@@ -140,6 +140,17 @@ func TestAnOutageOfTheStoreThatOutlastsAnAdoptionCostsNoCut(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfTheStoreThatOnlyAnUploadMeetsCostsNoCut(t *testing.T) {
+	for seed := range *seeds {
+		s, holder := adopting(t, seed%30, seed%4, life.Upload)
+		s.StoreDownUntil = s.now + between(rand.New(rand.NewPCG(seed, 3)), 0, 3*time.Second)
+		s.Run(time.Minute)
+		if checkSettled(t, s, seed); s.Adoptions != 1 {
+			t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+		}
+	}
+}
+
 func TestAFollowerThatAloneLosesTheStoreInItsAdoptionLeavesAnActorItsMinute(t *testing.T) {
 	for _, kind := range []life.StepKind{life.Claim, life.Upload, life.Adopt} {
 		t.Run(string(kind), func(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 // Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
+// uploadRetries is for an outage that ends before the next read can meet it. A cut that is damaged fails each of them at once.
+const uploadRetries = 3
+
 // An adoption is a Start in which the worker commits the provisional cut that it has as the actor's follower.
 //
 // Beside the rebuild of that cut, it claims the head and uploads the cut. It commits even if the rebuild has failed, as that may work next time or elsewhere. If it cannot,
@@ -25,6 +28,8 @@ type adoption struct {
 	salvages bool
 	// until is when it stops trying.
 	until time.Duration
+	// retries counts the uploads that were repeated although no read had failed.
+	retries int
 	// rebuilt is the result of the Rebuild. Next, unless it is nil, waits for that.
 	rebuilt Result
 	next    func()
@@ -165,7 +170,7 @@ func (a *adoption) upload(claimed heads.Head) {
 	a.store(claimed)
 }
 
-// store uploads the cut, and does so again if an outage has made that fail.
+// store uploads the cut, and does so again if an outage may have made that fail.
 func (a *adoption) store(claimed heads.Head) {
 	began := a.node.now
 	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
@@ -181,7 +186,10 @@ func (a *adoption) store(claimed heads.Head) {
 				switch {
 				case r.Err == nil && !r.Head.HeldBy(a.owner, claimed.Epoch):
 					a.fail(heads.ErrFenced)
-				case r.Err == nil && outage:
+				case r.Err == nil && (outage || a.node.now < a.until && a.retries < uploadRetries):
+					if !outage {
+						a.retries++
+					}
 					a.store(claimed)
 				default:
 					a.runFrom(claimed)
