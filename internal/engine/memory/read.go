@@ -89,11 +89,11 @@ func (s *space) owns(places []stage.Place) bool {
 func (r *reader) readFile(to []byte, off uint64) {
 	for len(to) > 0 && r.err == nil {
 		n, err := hostproc.ReadMem(r.mem, to, int64(off))
-		if err == unix.EIO && r.stopped != nil {
+		if errors.Is(err, unix.EIO) && r.stopped != nil {
 			n, err = r.stopped.ReadAt(to, int64(off))
 		}
 		switch {
-		case err == unix.EINTR:
+		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, unix.EIO) && n > 0: // The next round meets the page at fault.
 		case errors.Is(err, unix.EIO):
 			n, r.unread = page.Size, r.unread.Append(page.Range{Start: off, End: off + page.Size})
