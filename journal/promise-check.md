@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The last section](#the-check-from-eef90c09-to-60d81609) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last section](#after-the-save-machine) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -913,3 +913,26 @@ On the same commit and at that load:
 | Upgrades from 235eed42 | All ten tests passed. The checker lost nothing in either order, but both runs failed on pauses (184 and 124 ms) and on silent connections |
 
 With less load, those three shell cases passed, CRIU's suite had 290, and the store's test passed nine times of nine. The checker's failed runs were not repeated.
+
+## After the save machine
+
+A model that had written none of [the restructuring](save-machine.md) ran these on eight cores, two clusters at a time. The machine's load was 30 to 204 on 32 cores, and 82 at the median.
+Of 463 faults, 170 were in runs with hot actors. No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte or a stuck actor. **Five of six failed.**
+
+| Commit | Checker, seed | Stories | Faults | Pause, p99 (as workers report it) | Longest failover | Verdict |
+|---|---|---|---|---|---|---|
+| dd67bea7 | Go, 17995472001 | Twelve `hot-` ones, `forced-drain`, `drain-of-streams` | 68 | **118 ms** (34) | 16 s | **Failed:** pauses |
+| dd67bea7 | Go, 17995472002 | At random, with errands | 165 | **140 ms** (55) | 23 s | **Failed:** pauses, and one `fsck` |
+| 3aa641ec | Independent, 17995479253 | `--hot`, at 1 MB/s | 60 | **109 ms** | 6 s | **Failed:** pauses. Its 37 other rules held |
+| 3aa641ec | Go, 17995479254 | Forced drains, deaths and restarts, with `durable-streams` | 34 | 66 ms (31) | 5 s | Passed |
+| 6cc9a476 | Go, 17995482165 | As the first, with `durable-streams` | 42 | **109 ms** (38) | 14 s | **Failed:** pauses |
+| 6cc9a476 | Go, 17995482166 | At random, with errands | 94 | **107 ms** (50) | 7 s | **Failed:** pauses, and four connections |
+
+- **B6 is not shown.** No run was made on a quiet machine, or beside d18bb8b5, so a regression is not ruled out.
+- **C6 was broken in the last run.** Two moves of one actor stalled its connections for 10 s. The load had just risen from 67 to 204, and each of the target's four sandboxes took 3.2 to 4.8 s. That is the known `ASlowTargetStallsAMovesConnections`.
+- **The `fsck` is an error of the checker, and is not mended.** It ran during `store-outage`, and listed a generation as "cannot be read: store unavailable", as the manual says it does. The errand takes every listed problem for damage. It should ask again once the store is back, and fail if the problem stays.
+
+No verdict: "neighbours do no harm", which no run tested, and the 152 promises that the independent checker does not judge, except where the Go checker has a rule. `check verdicts` was not run.
+Nor were coded packs, upgrades, `--direct`, `hot-crowd`, a recovery of the store, or the large, image and threaded actors.
+
+No story drains an actor that has never been saved. A directed test of that [applied a durable request twice](bugs/a-forced-drain-lost-the-files-of-a-refused-actor.md#attempt-to-break-it), which was fixed before 3aa641ec.
