@@ -19,10 +19,11 @@ func TestAHostWithoutBTFTakesNoActorsUnlessItIsTold(t *testing.T) {
 	withoutBTF := func(told string, args ...string) (string, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
 		defer cancel()
-		// A kernel's image has the types too.
-		const hide = `for dir in /sys/kernel/btf /boot /lib/modules /usr/lib/debug; do [ ! -d $dir ] || mount --bind "$0" $dir || exit; done; exec "$@"`
+		// A kernel's image has the types too. No actor could mount a sysfs unless one without covers is in sight.
+		const hide = `mount -t sysfs sysfs "$1" || exit; shift
+			for dir in /sys/kernel/btf /boot /lib/modules /usr/lib/debug; do [ ! -d $dir ] || mount --bind "$0" $dir || exit; done; exec "$@"`
 		stet := c.Command(ctx, args...)
-		cmd := exec.CommandContext(ctx, "sh", append([]string{"-c", hide, t.TempDir(), stet.Path}, args...)...)
+		cmd := exec.CommandContext(ctx, "sh", append([]string{"-c", hide, t.TempDir(), t.TempDir(), stet.Path}, args...)...)
 		cmd.Env, cmd.SysProcAttr = append(stet.Env, "STET_WITHOUT_BTF="+told), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		var out []byte
 		err := network.Enter(c.World.Host, func() (err error) { out, err = cmd.CombinedOutput(); return err })

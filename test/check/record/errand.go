@@ -170,8 +170,11 @@ func (e *errand) shell(name, script string) {
 func (e *errand) fsck(name string) {
 	e.must("fsck", func(ctx context.Context) error {
 		report, err := e.r.api.Check(ctx, name)
-		if len(report.GetProblems()) > 0 {
-			e.wrong("fsck found %q", report.GetProblems())
+		problems := report.GetProblems()
+		if slices.ContainsFunc(problems, func(p string) bool { return !strings.Contains(p, "ServiceUnavailable") }) {
+			e.wrong("fsck found %q", problems)
+		} else if len(problems) > 0 { // An outage must pass, and the next look must find nothing.
+			return fmt.Errorf("fsck found %q", problems)
 		}
 		return err
 	})
