@@ -928,11 +928,20 @@ Of 463 faults, 170 were in runs with hot actors. No run showed a lost acknowledg
 | 6cc9a476 | Go, 17995482165 | As the first, with `durable-streams` | 42 | **109 ms** (38) | 14 s | **Failed:** pauses |
 | 6cc9a476 | Go, 17995482166 | At random, with errands | 94 | **107 ms** (50) | 7 s | **Failed:** pauses, and four connections |
 
-- **B6 is not shown.** No run was made on a quiet machine, or beside d18bb8b5, so a regression is not ruled out.
+- **B6 is not shown by those runs.** None was on a quiet machine, or beside d18bb8b5; see below.
 - **C6 was broken in the last run.** Two moves of one actor stalled its connections for 10 s. The load had just risen from 67 to 204, and each of the target's four sandboxes took 3.2 to 4.8 s. That is the known `ASlowTargetStallsAMovesConnections`.
-- **The `fsck` is an error of the checker, and is not mended.** It ran during `store-outage`, and listed a generation as "cannot be read: store unavailable", as the manual says it does. The errand takes every listed problem for damage. It should ask again once the store is back, and fail if the problem stays.
+- **The `fsck` is an error of the checker.** It ran during `store-outage`, and listed a generation as "cannot be read: store unavailable", as the manual says it does. The errand took every listed problem for damage. It now asks again after that one, and fails if it stays.
 
 No verdict: "neighbours do no harm", which no run tested, and the 152 promises that the independent checker does not judge, except where the Go checker has a rule. `check verdicts` was not run.
 Nor were coded packs, upgrades, `--direct`, `hot-crowd`, a recovery of the store, or the large, image and threaded actors.
 
 No story drains an actor that has never been saved. A directed test of that [applied a durable request twice](bugs/a-forced-drain-lost-the-files-of-a-refused-actor.md#attempt-to-break-it), which was fixed before 3aa641ec.
+
+The author of the restructuring then ran the last seed for six minutes on 0167a405 and on d18bb8b5, side by side on twelve cores each, at a load of 30 to 67. The faults differ, as they depend on timing.
+
+| Build | Faults | Pause, p99 (as workers report it) | Longest failover | Verdict |
+|---|---|---|---|---|
+| 0167a405 | 86 | 49 ms (44) | 6.3 s | Passed |
+| d18bb8b5 | 102 | 77 ms (40) | 8.2 s | Passed |
+
+So no regression of pauses shows. The failures above stand: on a machine as crowded as that, actors see pauses of over 100 ms.
