@@ -17,11 +17,14 @@ import (
 // gone reports whether err comes from a cgroup that has been removed.
 func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENODEV) }
 
+// write avoids os.OpenFile, whose poller sets O_NONBLOCK. With that flag, newer kernels set a limit on memory without reclaiming or killing.
 func write(dir, file, value string) error {
-	f, err := os.OpenFile(filepath.Join(dir, file), os.O_WRONLY, 0)
+	path := filepath.Join(dir, file)
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return &fs.PathError{Op: "open", Path: path, Err: err}
 	}
+	f := os.NewFile(uintptr(fd), path)
 	_, err = f.WriteString(value)
 	return errors.Join(err, f.Close())
 }
