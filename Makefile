@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long test-race test-known lint setup
+.PHONY: build install dist demo test test-long test-race test-kernels test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -42,6 +42,11 @@ test-long: setup build
 NO_RACE := '/internal/(snapshot|store|store/(groups|roster)|control/lease|node/(sched|fence))$$'
 test-race: setup build
 	CGO_ENABLED=1 $(TEST) -race $$(go list ./client/... $(addprefix ./internal/,$(addsuffix /...,base snapshot store control node)) | grep -vE $(NO_RACE))
+
+# Emulated machines are too slow for .ci/run.
+test-kernels: build
+	$(ROOT) scripts/setup.sh kernels
+	$(ROOT) test/kernels/run.sh
 
 # Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build

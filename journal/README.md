@@ -184,3 +184,4 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What testers found in version 6](testers-of-version-6.md)
 - [Loosened tests, and cases that no longer run](loosened-tests.md)
+- [Tests on a distribution's kernels](testing-stock-kernels.md)

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Installs the Debian or Ubuntu packages that the demo and the tests need and this machine lacks.
-# With the argument "lint" it adds the linters, and with "dist" what builds the image.
+# With the argument "lint" it adds the linters, with "dist" what builds the image, and with "kernels" what test/kernels needs.
 set -euo pipefail
 
 # Actors see the host's system directories, so a program in a home directory does not count.
@@ -14,6 +14,8 @@ if [[ ${1:-} == lint ]]; then
   package_of+=([shellcheck]=shellcheck [pyflakes3]=pyflakes3 [mypy]=mypy)
 elif [[ ${1:-} == dist ]]; then
   package_of+=([mmdebstrap]=mmdebstrap)
+elif [[ ${1:-} == kernels ]]; then
+  package_of+=([mmdebstrap]=mmdebstrap [ssh]=openssh-client)
 fi
 missing=()
 for program in "${!package_of[@]}"; do

@@ -1,0 +1,16 @@
+# Tests on a distribution's kernels
+
+**Problem.** The suites ran on one kernel, with memory in cgroup v1. No actor started on Debian's 7.3, and nothing had shown it.
+
+**Design.** `make test-kernels` boots Debian's own kernels and initramfs under QEMU's software emulation. Only workers are emulated: the controller, stores and gateway run natively, on a bridge in a private network namespace.
+
+| Tried | Result |
+|---|---|
+| Debian 13's QEMU 10.0 | One boot of four ended in an assertion in `iotlb_to_section`. The backport is used. |
+| Copying the binaries by ssh | Boot and copy took 113 s, so they come on a second disk. |
+| PostgreSQL and Redis among the programs | On a host at a load of 65 to 165, pgbench had not ended a lap in 4 minutes. They are left to `test/kernels/run.sh redis postgres`, which has not been run to its end. |
+| `TestACutOfPagesInSwapKillsNoActor` | It passed on both kernels, but takes minutes. Left out. |
+
+**It found** that the [self-test](self-test.md) failed with cgroup v2 alone, and that [a lowered limit killed nothing](bugs/nonblocking-memory-limit.md).
+
+**Cost.** About 3 minutes for the image and 9 for a run, on 8 shared cores.
