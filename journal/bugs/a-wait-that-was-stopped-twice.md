@@ -28,3 +28,8 @@ With moves, a sleep of 16 s took 19.3 s after `strace -p`, and 19.7 s under plai
 **Fix.** A loan makes that comparison while it is still true, at the debugger's stop. And a call that restarts through the kernel's `restart_block` has its deadline read from there.
 
 **Test.** `TestATracedOrStoppedWaitKeepsItsDeadlineThroughAMove`, with five kinds of wait.
+
+## That fix could end a wait early
+
+That test failed once on a busy host: a wait had ended before its timeout. The cut read the actor's clock first and the time left afterwards, so a stall between the two came off the deadline.
+A sleep of 100 ms put there failed the test in the same way. The clock is now read last, and the test passed three times with that sleep. No committed test forces the stall.

@@ -201,7 +201,6 @@ func (t *Thread) KeepDeadline(n Nap) {
 	if !known || !throughBlock && !onTerminal && (regs.Rax != amd64.RestartNoHand || !w.failsOnStop && mark == 0) {
 		return
 	}
-	now := t.Process.Now()
 	if mark == 0 {
 		if timeout, ok := w.timeout(t); ok {
 			left := n.left(timeout, t.Switches)
@@ -210,13 +209,13 @@ func (t *Thread) KeepDeadline(n Nap) {
 					left = exact
 				}
 			}
-			mark = timedTag(now, left)
+			mark = timedTag(t.Process.Now(), left) // Read after left, so that a stall between the two cannot end the wait early.
 		}
 	}
 	if mark&tagTimed != 0 && w.failsOnStop {
 		mark |= tagAlarm
 	}
-	if mark&tagAlarm != 0 && mark.left(now) <= 0 {
+	if mark&tagAlarm != 0 && mark.left(t.Process.Now()) <= 0 {
 		if original == unix.SYS_CONNECT && t.onUnixSocket() { // Nothing goes on without it there.
 			w.expired = unix.EAGAIN
 		}
