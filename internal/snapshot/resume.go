@@ -38,6 +38,7 @@ type pendingSwap struct {
 // A swapCopy is the pendingSwap of a promotion.
 type swapCopy struct {
 	Ref format.Ref
+	Cut heads.CutID
 	// Next is the manifest at Ref, and Promoted that of the provisional cut which it holds.
 	Next, Promoted format.Manifest
 	Changed        uint64
@@ -59,7 +60,7 @@ type relocatedCopy struct {
 func (s *pendingSwap) copy() *swapCopy {
 	u := s.upload
 	c := &swapCopy{
-		Ref: u.ref, Next: u.next.manifest, Promoted: u.promoted.manifest, Changed: u.promoted.changed,
+		Ref: u.ref, Cut: u.cut, Next: u.next.manifest, Promoted: u.promoted.manifest, Changed: u.promoted.changed,
 		Memo: s.memo, PackKey: u.deferred.PackKey, Pack: u.deferred.Pack,
 	}
 	for from, r := range u.moved {
@@ -79,7 +80,7 @@ func (c *swapCopy) open(next *baseline) *pendingSwap {
 	}
 	promoted := &tip{baseline: &baseline{manifest: c.Promoted}, changed: c.Changed}
 	return &pendingSwap{memo: c.Memo, upload: &Upload{
-		Stats: Stats{ChangedBytes: c.Changed}, Generation: c.Next.Generation, next: next, ref: c.Ref,
+		Stats: Stats{ChangedBytes: c.Changed}, Generation: c.Next.Generation, cut: c.Cut, next: next, ref: c.Ref,
 		deferred: blob.Commit{PackKey: c.PackKey, Pack: c.Pack}, promoted: promoted, moved: moved,
 	}}
 }

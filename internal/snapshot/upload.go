@@ -27,6 +27,8 @@ type Cut struct {
 	Needs     json.RawMessage
 	Footprint format.Footprint
 	At        time.Time
+	// Sequence is that of its [heads.CutID], or 0 for content that is no cut of a running instance.
+	Sequence uint64
 	// Name is the one that its commit will give it.
 	Name string
 	// Changes has one entry for each space of the generation. Other spaces are dropped.
@@ -55,6 +57,7 @@ type Upload struct {
 	// Generation is the number that it will have.
 	Generation uint64
 
+	cut  heads.CutID
 	next *baseline
 	ref  format.Ref
 	// growth is what it adds to all that stays stored.
@@ -254,7 +257,11 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 	}
 	next.largest = max(next.weight.Stored, largest)
 	p.stats.GrownBytes = min(uint64(next.largest-largest), p.stats.StoredBytes)
-	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
+	u := &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}
+	if cut.Sequence > 0 {
+		u.cut = heads.CutID{Epoch: w.epoch, Sequence: cut.Sequence}
+	}
+	return u, err
 }
 
 // discards returns a layer that marks absent what changes take out of old.
@@ -302,5 +309,5 @@ func (g *baseline) weightUnder(change format.Index) format.Weight {
 // Kept returns the generation that u becomes if it is committed. Another node can open it before that.
 func (u *Upload) Kept() heads.Kept {
 	at := u.next.manifest.CutAt
-	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref}
+	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref, Cut: u.cut}
 }

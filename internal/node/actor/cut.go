@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/policy"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -28,6 +29,8 @@ type cut struct {
 	logs, events outlog.Mark
 	commands     *command.Set
 	moment       Moment
+	// sequence is the microseconds since the host's boot. An epoch never outlasts that boot, so no lost file can make a sequence repeat.
+	sequence uint64
 	// longFlush says that its flush took over [policy.LongFlush].
 	longFlush bool
 	// began is when its checkpoint set out to take it, and taken when that had.
@@ -101,6 +104,7 @@ func (k *checkpoint) prepare(ctx context.Context) error {
 func (k *checkpoint) mark(ctx context.Context, limit time.Duration) (err error) {
 	in, c := k.saver, k.cut
 	c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
+	c.sequence = uint64(fence.Now().Microseconds())
 	c.commands.Mark(k.last != nil)
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, limit)

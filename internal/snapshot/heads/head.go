@@ -133,6 +133,8 @@ type Kept struct {
 	// Age is how old the cut was when an undone restart committed it again.
 	Age      time.Duration `json:"age,omitempty"`
 	Manifest format.Ref    `json:"manifest"`
+	// Cut is set only in the newest generation, and only if that is a running instance's cut. Version 6 drops it.
+	Cut CutID `json:"cut,omitzero"`
 	// Final marks what an actor left when it exited: its output, and nothing to run.
 	Final bool `json:"final,omitempty"`
 	// Afresh marks a restart: only the files and output count, and the actor's program is started on them.
@@ -141,6 +143,13 @@ type Kept struct {
 	First bool `json:"first,omitempty"`
 	// Template marks a shared actor's generation in another tenant's copy. Its logs, events and ended commands are not the copy's.
 	Template bool `json:"template,omitempty"`
+}
+
+// A CutID names one cut in the stream of an instance. The zero value is unknown, and so neither older nor newer than any.
+type CutID struct {
+	Epoch uint64 `json:"epoch"`
+	// Sequence rises with each cut of the epoch, in steps of any size, also across restarts of the worker.
+	Sequence uint64 `json:"sequence"`
 }
 
 // Instant returns the time of the cut by most clocks, which is what users are told.
@@ -199,6 +208,7 @@ func (h *Head) Push(k Kept) {
 	h.Abandoned, h.Unrun, h.RollbackID, h.Trial = false, false, 0, nil
 	k.Generation = h.Generation
 	for i := range h.Kept {
+		h.Kept[i].Cut = CutID{}
 		if h.Kept[i].Name == k.Name {
 			h.Kept[i].Name = ""
 		}
