@@ -41,3 +41,14 @@ A signal that an operator sends from the host still wakes a sleeper under a shie
 **Attempt to break it, by a model that had not written the fix: it held.** On a local cluster, 200 threads slept for 0.3 to 4.3 s at a time. After each sleep they polled a Unix socket with a descriptor in flight, a UDP socket and a terminal, all with unread data.
 None found a queue empty in 60 checkpoints and three moves. No checkpoint failed, and the longest pause was 87 ms, at a load of about 200. A second terminal held only half a line, which looks empty to a poll, and kept it. The worker was not stalled in that run.
 By reading, the keeper's two changed tests are as strict: the typed key only makes them reach the keeper as before, and no check has changed.
+
+## A call that ends as it is stopped
+
+**Found by** one failure of `TestCutsRefuseNoAttachToAChild` in CI. The cross-check stopped a sleeper in `wait4`, and found that the call had returned a child.
+
+**Cause.** A sleeper that is needed for a call is stopped in the pause. It counted as unchanged if it had been switched once and stood at the same instruction. But the interrupt makes a call look once more, and a call that succeeds then passes both checks.
+A child is a zombie a moment before its parent is woken, which is the likely way there in CI. The cut would have held both the zombie and a parent that had reaped it.
+
+**Fix.** Such a sleeper must also have a result that means "interrupted". Otherwise the attempt is spoilt. The cross-check had this rule for itself, for timeouts and packets only, and has lost its copy.
+
+**Test.** `TestASleeperWhoseCallEndsAsItIsStoppedSpoilsThePause` makes the moment last: `setpgid` moves a zombie into the awaited group, which wakes nobody. It failed ten runs of ten without the fix.

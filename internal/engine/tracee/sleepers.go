@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/parallel"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/ptrace"
 	"github.com/stet-run/stet/internal/engine/tracee/restart"
 )
@@ -394,7 +395,7 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 		}
 		k := sketchOf(t.Tid, t.sketch.address)
 		naps[t.Tid] = t.nap()
-		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].Lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
+		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].Lasted(k.status.VoluntarySwitches) || !t.interruptedInSleep() {
 			delete(naps, t.Tid)
 			failure = obstacle.Woken
 		} else {
@@ -406,6 +407,12 @@ func (tr *tracer) rouseAny(threads []*Thread) error {
 		failure = obstacle.Woken
 	}
 	return cmp.Or(tr.settle(slices.DeleteFunc(threads, func(t *Thread) bool { return t.state != stopped }), naps), failure)
+}
+
+// interruptedInSleep reports whether a sleeper that has been stopped is in its call, and that call has still had no effect.
+// The interrupt makes a call look once more, so a wait can reap a child whose exit has yet to wake it.
+func (t *Thread) interruptedInSleep() bool {
+	return t.Regs.Rip == t.Sleep.stopped.Rip && (t.Waiting() || t.Regs.Rax == amd64.Interrupted)
 }
 
 // Stirred returns a function that reports, after the release, whether a [Thread.Waiting] thread may have run its program.
