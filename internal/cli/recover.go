@@ -222,7 +222,8 @@ func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
 	if err != nil {
 		return s3, nil, err
 	}
-	if len(cluster.Shared.StorePeers) == 0 {
+	e, isLocal := local.Find(dir)
+	if len(cluster.Shared.StorePeers) == 0 && !isLocal {
 		return s3, nil, errors.New("this cluster has no store nodes of its own")
 	}
 	bundle, err := cluster.Issue(pki.Admin, "recovery")
@@ -234,7 +235,7 @@ func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
 		return s3, nil, err
 	}
 	s3, conf := cluster.Shared.S3(), id.ClientTLS(pki.Store)
-	if e, isLocal := local.Find(dir); isLocal {
+	if isLocal {
 		s3.Endpoints = e.S3
 	}
 	s3.Certificates = conf.Certificates

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -36,6 +37,11 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 					return err
 				}
 			}
+			if given.Binary != "" {
+				if given.Binary, err = findBinary(given.Binary); err != nil {
+					return fmt.Errorf("--stet: %w", err)
+				}
+			}
 			if os.Geteuid() == 0 {
 				if err := needs(doctor.Run()); err != nil {
 					return err
@@ -62,10 +68,22 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 	// connections, mostly until its timeout. Turn it on to rehearse a cluster that has no egress node. See
 	// journal/carrying-connections.md.
 	f.BoolVar(&given.Direct, "direct", false, "use no egress node: a worker then forwards the connections of actors that have left, and its drain waits for them")
+	// AsS3 rehearses a cluster on a cloud's S3, and is off because that is slower. See journal/followers-on-s3.md.
+	f.BoolVar(&given.AsS3, "as-s3", false, "treat the store as a cloud's S3: only plain calls, each 40 ms late, and the defaults for such a service")
+	f.StringVar(&given.Binary, "stet", "", "`path` of another release's binary for the nodes that start now, to rehearse an upgrade")
 	f.Var(&given.Bandwidth, "bandwidth", "each worker's bytes a second for routine checkpoints")
 	f.Var(&given.StageMemory, "stage-memory", "each worker's memory for changed pages before they spill to disk")
 	f.DurationVar(&given.Lease, "lease", lease.DefaultTerm, "silence after which a worker counts as dead, from 500ms to 5s")
 	return cmd
+}
+
+// findBinary returns the absolute path of a program.
+func findBinary(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
 }
 
 // overrideSettings copies to s those settings whose flags were given.
@@ -81,6 +99,8 @@ func overrideSettings(flags *pflag.FlagSet, s *local.Settings, given local.Setti
 		"resolvers":    func() { s.Resolvers = list(given.Resolvers) },
 		"egress-netns": func() { s.Egress = given.Egress },
 		"direct":       func() { s.Direct = given.Direct },
+		"as-s3":        func() { s.AsS3 = given.AsS3 },
+		"stet":         func() { s.Binary = given.Binary },
 		"bandwidth":    func() { s.Bandwidth = given.Bandwidth },
 		"lease":        func() { s.Lease = given.Lease },
 		"stage-memory": func() { s.StageMemory = given.StageMemory },

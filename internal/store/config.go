@@ -26,6 +26,8 @@ type Config struct {
 	SharedDisk string
 	// NoSnapshots says that the machine is never put back to a snapshot. After a reboot the node then waits for one serving peer, and not for all.
 	NoSnapshots bool
+	// AsS3 has the node pass for a cloud's S3: it tells clients nothing of itself, takes only plain calls, and delays each.
+	AsS3 bool
 
 	// Identity has the store role. S3 clients verify it against the hosts that it was issued for.
 	Identity *pki.Identity

@@ -27,7 +27,8 @@ func (n *node) monitored(calls *http.ServeMux, objects *s3.Server) http.Handler 
 	requests := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "stet_store_request_seconds", Help: "Time taken by S3 requests, and by the commits of streams.",
 	}, []string{"method", "code"})
-	monitor.Register(calls, requests, monitor.Reading(n.readMetrics))
+	cloud := newCloudFront()
+	monitor.Register(calls, requests, cloud.received, cloud.sent, monitor.Reading(n.readMetrics))
 	monitor.RegisterHealth(calls, func() error {
 		if s := n.status(n.local.Ctx); s.State != Ready {
 			return fmt.Errorf("it is %s: %s", s.State, s.Reason)
@@ -38,6 +39,9 @@ func (n *node) monitored(calls *http.ServeMux, objects *s3.Server) http.Handler 
 		requests.WithLabelValues("commit", strconv.Itoa(status)).Observe(took.Seconds())
 	}
 	timed := promhttp.InstrumentHandlerDuration(requests, objects)
+	if n.cfg.AsS3 {
+		return cloud.before(timed)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Upgrade") == blob.StreamProtocol {
 			objects.ServeHTTP(w, r)

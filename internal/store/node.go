@@ -129,7 +129,11 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 		_, err := key.Verify(r, r.URL.Query(), at)
 		return err == nil
 	}
-	if err := n.listen(cfg.Listen, public, n.view.WithIdentity(signed, n.data.WithHints(n.rebuild.Wrap(objects)))); err != nil {
+	front := n.rebuild.Wrap(objects)
+	if !cfg.AsS3 {
+		front = n.view.WithIdentity(signed, n.data.WithHints(front))
+	}
+	if err := n.listen(cfg.Listen, public, front); err != nil {
 		return err
 	}
 	if err := n.view.FindStore(); err != nil {

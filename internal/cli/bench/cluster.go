@@ -17,7 +17,24 @@ import (
 )
 
 // A Cluster is a local cluster, run by a binary that may be of another release.
-type Cluster struct{ Stet, Dir string }
+type Cluster struct {
+	Stet, Dir string
+	// AsS3 has its store pass for a cloud's S3.
+	AsS3 bool
+}
+
+// Self is the path of the binary that runs.
+const Self = "/proc/self/exe"
+
+// Up starts the cluster, or mends it. The store of AsS3 is always this binary's, as an earlier release has none.
+func (c Cluster) Up(ctx context.Context, flags ...string) error {
+	if c.AsS3 {
+		if flags = append(flags, "--as-s3"); c.Stet != Self {
+			flags, c.Stet = append(flags, "--stet", c.Stet), Self
+		}
+	}
+	return c.Command(ctx, append([]string{"up"}, flags...)...)
+}
 
 // Command runs one verb on the cluster.
 func (c Cluster) Command(ctx context.Context, args ...string) error {

@@ -94,6 +94,10 @@ type File struct {
 	StageMemory Size          `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`
 	Lease       time.Duration `yaml:"lease,omitempty" for:"worker" help:"silence after which the worker counts as dead, from 500ms to 5s (default 1.5s)"`
 
+	// With AsS3, a cluster with store nodes behaves as one on a cloud's S3, which lets that be rehearsed. It is off because it is slower.
+	// 'stet up --as-s3' sets it. See journal/followers-on-s3.md.
+	AsS3 bool `yaml:"as-s3,omitempty" for:"controller store" help:"have the store's nodes pass for a cloud's S3, to rehearse that"`
+
 	S3Endpoints []string `yaml:"s3-endpoints,omitempty" for:"controller worker" help:"URLs of the store"`
 	S3Region    string   `yaml:"s3-region,omitempty" for:"controller worker" help:"the bucket's region"`
 	S3Bucket    string   `yaml:"s3-bucket,omitempty" for:"controller store worker" help:"the bucket"`

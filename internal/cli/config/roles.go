@@ -33,7 +33,7 @@ func (f File) Controller() (controller.Config, error) {
 		return controller.Config{}, err
 	}
 	c := controller.Config{
-		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers, StorePeers: f.StorePeers,
+		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers, StorePeers: f.StorePeers, AsS3: f.AsS3,
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
 		Etcd:      index.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
@@ -42,7 +42,7 @@ func (f File) Controller() (controller.Config, error) {
 	if c.Keys, err = parseKeys("cluster-keys", f.ClusterKeys); err != nil {
 		return c, err
 	}
-	if f.S3Size != 0 && len(f.StorePeers) > 0 {
+	if f.S3Size != 0 && c.OwnStore() {
 		return c, errors.New("s3-size is for another maker's service: leave it out, as Stet's own store knows its room")
 	}
 	if len(f.EtcdEndpoints) == 0 {
@@ -100,7 +100,7 @@ func (f File) Store() (store.Config, error) {
 	return store.Config{
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Listen: cmp.Or(f.Listen, hostPort("", StorePort)), Identity: id,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", StorePeerPort)), PeerAdvertise: f.PeerAdvertise, Peers: peers,
-		SharedDisk: f.SharedDisk, NoSnapshots: f.NoSnapshots, Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
+		SharedDisk: f.SharedDisk, NoSnapshots: f.NoSnapshots, AsS3: f.AsS3, Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
 		PreviousKey: pki.StoreKey{Access: f.S3PreviousAccessKey, Secret: f.S3PreviousSecretKey},
 	}, errors.Join(addresses("peer-advertise", f.PeerAdvertise), addresses("store-peers", peers...), f.checkBucket())
 }

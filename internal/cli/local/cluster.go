@@ -100,6 +100,11 @@ type Settings struct {
 	Egress string `json:"egress,omitempty"`
 	// Direct has workers use no egress node.
 	Direct bool `json:"direct,omitempty"`
+	// AsS3 has the store pass for a cloud's S3. The shared settings then name no store peers, as those of such a cluster
+	// do. That is how it is remembered, so a release that does not know the setting neither drops it nor needs it.
+	AsS3 bool `json:"-"`
+	// Binary, unless empty, is another stet binary, which the nodes run that are started now. It is not remembered.
+	Binary string `json:"-"`
 	// FirstPort is where the search for free ports begins. Zero takes any.
 	FirstPort int `json:"first_port"`
 }

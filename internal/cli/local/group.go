@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,10 +83,11 @@ func (g group) find(args ...string) int {
 
 // A launch describes the first process of a group.
 type launch struct {
-	args  []string
-	log   string
-	netns *os.File // nil for the caller's
-	files []*os.File
+	binary string // empty for the caller's
+	args   []string
+	log    string
+	netns  *os.File // nil for the caller's
+	files  []*os.File
 }
 
 // start creates the group and runs a process in it, in a mount namespace of its
@@ -109,6 +111,7 @@ func (g group) start(l launch) error {
 		return err
 	}
 	cmd := reexec.Command(l.args...)
+	cmd.Path = cmp.Or(l.binary, cmd.Path)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = "/", log, log, l.files
 	// The caller's proxy and AWS settings would be wrong inside.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(e string) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,8 +47,18 @@ func (c *cluster) boot(hub *os.File, n node, g group) error {
 	if err := errors.Join(plug(hub, ns, n), os.MkdirAll(c.diskPath(n), 0o700)); err != nil {
 		return err
 	}
-	return g.start(launch{args: []string{keeperName, c.dir, n.name}, log: c.logPath(n.name), netns: ns, files: []*os.File{hub}})
+	return g.start(launch{binary: c.binary(n), args: []string{keeperName, c.dir, n.name}, log: c.logPath(n.name), netns: ns, files: []*os.File{hub}})
 }
+
+// binary returns the other binary that a node is to run, if any. A store that passes for a cloud's is no part of a release.
+func (c *cluster) binary(n node) string {
+	if n.role == pki.Store && c.AsS3 {
+		return ""
+	}
+	return c.Binary
+}
+
+func passesForS3(authority *config.Cluster) bool { return len(authority.Shared.StorePeers) == 0 }
 
 func (c *cluster) writeBundle(n node) error {
 	authority, err := config.OpenCluster(c.dir)
@@ -60,11 +71,19 @@ func (c *cluster) writeBundle(n node) error {
 	}
 	f.Dir = c.diskPath(n)
 	if n.role == pki.Store || n.role == pki.Worker {
-		f.Zone, f.SharedDisk = c.zone(n), c.path("disk")
+		if f.Zone = c.zone(n); c.binary(n) == "" { // An earlier release refuses a setting that it does not know.
+			f.SharedDisk = c.path("disk")
+		}
 	}
 	if len(f.S3Endpoints) > 0 && len(authority.Shared.StorePeers) > 0 {
 		for _, later := range nodesOf(pki.Store, c.Stores)[min(len(authority.Shared.StorePeers), c.Stores):] {
 			f.S3Endpoints = append(f.S3Endpoints, "https://"+later.service().String())
+		}
+	}
+	if passesForS3(authority) && (n.role == pki.Store || n.role == pki.Controller) && c.binary(n) == "" {
+		f.AsS3, f.StorePeers = true, map[string]string{}
+		for _, founder := range nodesOf(pki.Store, replicas) {
+			f.StorePeers[founder.name] = netip.AddrPortFrom(founder.addr, config.StorePeerPort).String()
 		}
 	}
 	switch n.role {

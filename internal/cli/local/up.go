@@ -74,8 +74,19 @@ func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e 
 }
 
 func (c *cluster) configure(change func(*Settings), running bool) error {
+	founded := config.Exists(c.dir)
+	if founded {
+		authority, err := config.OpenCluster(c.dir)
+		if err != nil {
+			return err
+		}
+		c.AsS3 = passesForS3(authority)
+	}
 	old := c.Settings
 	change(&c.Settings)
+	if old.Binary = c.Binary; founded && old.AsS3 != c.AsS3 {
+		return fmt.Errorf("the cluster in %s was made with --as-s3=%v, which cannot change: set STET_DIR to another directory", c.dir, old.AsS3)
+	}
 	if c.Workers < 1 || c.Workers > MaxWorkers {
 		return fmt.Errorf("cannot run %d workers: use 1 to %d", c.Workers, MaxWorkers)
 	}
@@ -121,6 +132,9 @@ func (c *cluster) found() (hub *os.File, err error) {
 		}
 		authority, err := config.NewCluster(hosts[pki.Controller], hosts[pki.Store])
 		if err == nil {
+			if c.AsS3 {
+				authority.Shared.StorePeers, authority.Shared.S3Endpoints = nil, authority.Shared.S3Endpoints[:replicas]
+			}
 			err = authority.KeepKeys(c.dir)
 		}
 		if err == nil {
@@ -188,7 +202,7 @@ func awaitsOperator(err error) bool {
 
 func asksForVouch(known []*v1.Node) bool {
 	return slices.ContainsFunc(known, func(n *v1.Node) bool { return strings.HasSuffix(n.Detail, trust.VouchAdvice) }) &&
-		!slices.ContainsFunc(known, func(n *v1.Node) bool { return n.Role == string(pki.Store) && n.State == "down" })
+		!slices.ContainsFunc(known, func(n *v1.Node) bool { return isStore(n) && n.State == "down" })
 }
 
 // launch mends the cluster with the nodes in start, and waits until the API
@@ -260,17 +274,19 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 		} else if time.Since(asking) > vouchAfter {
 			return false, errUnvouched
 		}
-		waiting, why = strings.Join(unready(ctx, api, nodes, known), ", "), ""
+		waiting, why = strings.Join(c.unready(ctx, api, nodes, known), ", "), ""
 		return waiting == "", nil
 	})
 }
 
+func isStore(n *v1.Node) bool { return n.Role == string(pki.Store) }
+
 // unready also asks each node, as the controllers call one that has just died ready until they miss it.
-func unready(ctx context.Context, api *client.Client, nodes []node, known []*v1.Node) (list []string) {
+func (c *cluster) unready(ctx context.Context, api *client.Client, nodes []node, known []*v1.Node) (list []string) {
 	var listed []node
 	for _, n := range nodes {
 		i := slices.IndexFunc(known, func(k *v1.Node) bool { return k.Name == n.name })
-		if n.role == pki.Egress && i < 0 { // It or the controllers may be of a release that lists none.
+		if i < 0 && (n.role == pki.Egress || n.role == pki.Store && c.AsS3 && !slices.ContainsFunc(known, isStore)) { // It or the controllers may be of a release that lists none.
 			continue
 		} else if i < 0 {
 			list = append(list, n.name)

@@ -61,12 +61,17 @@ type Config struct {
 	Reserve int
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
-	Identity   *pki.Identity
+	// AsS3 has those nodes treated as another maker's service, though they are listed.
+	AsS3     bool
+	Identity *pki.Identity
 	// Keys are the cluster's. Without any, actors are not encrypted.
 	Keys []keyring.Key
 	// HostFiles, if set, lets a check cover the host files that generations need.
 	HostFiles fsck.HostFiles
 }
+
+// OwnStore reports whether the store is Stet's own, and is treated so.
+func (c Config) OwnStore() bool { return len(c.StorePeers) > 0 && !c.AsS3 }
 
 // A candidate is a controller's parts that outlast its terms.
 type candidate struct {
@@ -146,12 +151,12 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		leader: leader.Config{
 			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
 			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve, Keys: keys,
-			OwnStore: len(config.StorePeers) > 0,
+			OwnStore: config.OwnStore(),
 		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
 			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Keys: keys, Dir: config.Dir, Revocations: revocations,
-			Seats: len(config.Controllers),
+			Seats: len(config.Controllers), OwnStore: config.OwnStore(),
 		},
 	}
 	if len(config.StorePeers) > 0 {

@@ -51,6 +51,8 @@ type Config struct {
 	StoreSize int64
 	// StorePeers gives, by name, the peer address of each node of Stet's own store.
 	StorePeers map[string]string
+	// OwnStore says that the store is Stet's own, and is treated so.
+	OwnStore bool
 	// HostFiles, if set, lets a check cover the host files that generations need.
 	HostFiles   fsck.HostFiles
 	Revocations revocation.Lists
@@ -112,7 +114,7 @@ func Start(t *leader.Term, config Config) *Services {
 	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
-	creator := createService{t, repo, len(config.StorePeers) > 0, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
+	creator := createService{t, repo, config.OwnStore, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()

@@ -38,7 +38,7 @@ func (svc roomKeeper) checkStoreRoom(ctx context.Context) error {
 // measureStore keeps telling the workers how full another maker's service is, if its size is known.
 func (svc roomKeeper) measureStore() {
 	if svc.config.StoreSize == 0 {
-		if len(svc.config.StorePeers) == 0 { // It may have had one.
+		if !svc.config.OwnStore { // It may have had one.
 			_ = retry.Do(svc.term.Context(), time.Second, time.Minute, func() error { return svc.config.Store.Delete(svc.term.Context(), blob.UsageKey) })
 		}
 		return
