@@ -396,6 +396,13 @@ func (in *fakeInstance) Thaw(_ context.Context, head heads.Head) error {
 	return in.Err()
 }
 
+func (in *fakeInstance) ThawUnheard(context.Context, heads.Head, heads.Kept) error { return in.Err() }
+
+func (in *fakeInstance) Hear(ctx context.Context, head heads.Head, connect func()) error {
+	connect()
+	return in.Thaw(ctx, head)
+}
+
 func (in *fakeInstance) End(cause error) {
 	in.end(cause)
 	in.abandon()

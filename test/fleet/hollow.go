@@ -153,6 +153,13 @@ func (in *hollow) Thaw(context.Context, heads.Head) error {
 	return nil
 }
 
+func (in *hollow) ThawUnheard(context.Context, heads.Head, heads.Kept) error { return nil }
+
+func (in *hollow) Hear(ctx context.Context, head heads.Head, connect func()) error {
+	connect()
+	return in.Thaw(ctx, head)
+}
+
 // hold stops or resumes the actor's routine checkpoints.
 func (in *hollow) hold(held bool) {
 	in.mu.Lock()

@@ -219,6 +219,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 	for _, entry := range entries {
 		wg.Go(func() {
 			in := h.newInstance(record{ID: entry.Name()})
+			in.markHeard() // No other has a record.
 			err := errors.Join(h.claim(ctx, in), builder{in.parts}.attach())
 			if err == nil {
 				err = in.listen()

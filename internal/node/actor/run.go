@@ -86,7 +86,9 @@ func (in *Instance) watchProgram() {
 	case <-drained:
 	case <-time.After(lastOutput):
 	}
-	in.exited <- code
+	if in.awaitHeard() {
+		in.exited <- code
+	}
 }
 
 type logWriter struct {

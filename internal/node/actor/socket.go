@@ -44,6 +44,10 @@ func (in *saver) listen() error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /checkpoint", in.serveCheckpoint)
 	go func() {
+		if !in.awaitHeard() { // Its callers wait in the socket's queue.
+			l.Close()
+			return
+		}
 		if err := rpc.Serve(in.ctx, netutil.LimitListener(l, maxCallers), nil, mux); err != nil {
 			slog.Error("serve an actor's socket", "id", in.ID(), "error", err)
 		}

@@ -106,7 +106,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		} else {
 			cmd, err = b.seed(ctx)
 		}
-		in.begin = func(ctx context.Context, head heads.Head) error { return in.launch(ctx, cmd, undos, head) }
+		in.begin = func(ctx context.Context, head heads.Head, _ heads.Kept) error {
+			return in.launch(ctx, cmd, undos, head)
+		}
 		return err
 	}
 	if how.Repeats {
@@ -128,7 +130,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(), "mirrored", in.mirrored,
 		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
-	in.begin = func(_ context.Context, head heads.Head) error { return in.resume(head, took) }
+	in.begin = func(_ context.Context, head heads.Head, from heads.Kept) error { return in.resume(head, from, took) }
 	return b.inheritCommands(from)
 }
 
@@ -173,41 +175,57 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []comm
 		in.event("loss", "%s", note)
 		err = in.logs.Append(outlog.System, fmt.Appendf(nil, "%s, epoch %d\n", note, head.Epoch))
 	}
-	return errors.Join(err, in.markRunning())
+	return err
 }
 
 // resume lets the restored processes run. Their rebuild has taken so long.
-func (in *Instance) resume(head heads.Head, took time.Duration) error {
-	from := head.Latest()
+func (in *Instance) resume(head heads.Head, from heads.Kept, took time.Duration) error {
 	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, in.host.config.Node, head.Epoch)
 	in.event("restore", "%s, in %v, from a cut %v old", note, round(took), round(time.Since(from.CutAt)))
 	if in.renumbered || in.tree.RenumberedTmpfs() {
 		in.event("devices", "its files have other device numbers, as theirs are in use on %s", in.host.config.Node)
 	}
-	if head.Abandoned {
-		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost%s", from.Instant().UTC().Format(time.RFC3339Nano), head.LastLoss().DescribeFiles())
+	if in.wasHeard() { // Otherwise the head lacks that generation as yet.
+		in.reportLoss(head)
 	}
 	in.reportStranded()
 	in.inheritBehind()
 	if err := in.logs.Append(outlog.System, outlog.Opening(note, from.Template)); err != nil {
 		return err
 	}
-	if err := in.tree.Resume(); err != nil {
-		return err
+	return in.tree.Resume()
+}
+
+// reportLoss says what the processes that head's newest generation has restored lack, if anything.
+func (in *Instance) reportLoss(head heads.Head) {
+	if head.Abandoned {
+		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost%s", head.Latest().Instant().UTC().Format(time.RFC3339Nano), head.LastLoss().DescribeFiles())
 	}
-	return in.markRunning()
 }
 
 func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }
 
-// markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
-func (in *Instance) markRunning() error {
+// firstRun starts or resumes the program, and begins to watch it. Precondition: the fence has admitted the instance.
+func (in *Instance) firstRun(ctx context.Context, head heads.Head, from heads.Kept) error {
+	begin := in.begin
+	in.begin = nil
+	if err := in.resize(head.Spec); err != nil { // It may have been updated since its rebuild.
+		return err
+	}
+	if err := begin(ctx, head, from); err != nil {
+		return err
+	}
 	go in.watchProgram()
 	in.record.InitAlone = in.tree.Session(mainSession) == nil
 	in.shareDisk()
 	in.claimSpool()
 	in.record.Started, in.record.SinceBoot = time.Now(), fence.Now()
 	in.updateStatus(func(s *Status) { s.Started = in.record.Started })
+	return nil
+}
+
+// writeRecord marks the instance as one that a later worker may recover.
+func (in *Instance) writeRecord() error {
 	data, err := json.Marshal(in.record)
 	if err != nil {
 		return err
