@@ -9,10 +9,13 @@
 //	fleet --admin admin.yaml drain WORKER...
 //	fleet --admin admin.yaml endure DOOMED_WORKER...
 //
-// Deaths runs the reference worker, or so many of its agents. Its command silences that worker's host at once,
-// and returns when the worker is ready again.
+// Deaths deals the reference worker's mix out to the workers, and measures deaths that you cause: the first worker's at that
+// Unix time, and the next one's each --period later. Sample records what a machine does, and account makes one table of
+// all those records. deaths.sh runs all of that, and the cluster too.
 //
-//	fleet --admin admin.yaml --actors 14 --files 200 --languages c,python deaths 10 WORKER COMMAND...
+//	fleet --admin admin.yaml --actors 216 --bursting 9 --deaths 10 --record DIR/failovers deaths TIME WORKER...
+//	fleet sample LINK DISK >DIR/NODE.samples
+//	fleet account DIR
 //
 // Starts runs the reference worker, or so many of its agents, all at once. It measures their first saves, and then their ages.
 // --memory and --files resize those that are not hot. With --pace, it runs one agent of each language instead, of that size.
@@ -96,7 +99,7 @@ var (
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	creators  = pflag.Int("creators", 512, "crowd, scale: how many actors are created at once")
 	clients   = pflag.Int("clients", 32, "load, packs, verify: how many calls are made at once")
-	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; emulate, scale: the time between reports")
+	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; deaths: the time between two; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, endure, scale: how long to watch a fleet that is left alone")
 	spoken    = pflag.StringSlice("languages", nil, "deaths: those of the agents (default: all)")
@@ -121,7 +124,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT | outlive zone, or fleet emulate DIR HOST | tell TIME LOG... | scale STET DIR | zone STET DIR | load [STET] DIR | ready DIR | packs DIR | verify DIR FILE | repair DIR NODE")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths TIME WORKER... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT | outlive zone, or fleet emulate DIR HOST | sample LINK DISK | account DIR | tell TIME LOG... | scale STET DIR | zone STET DIR | load [STET] DIR | ready DIR | packs DIR | verify DIR FILE | repair DIR NODE")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -151,6 +154,9 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	if len(args) == 3 && args[0] == "load" {
 		return nil, loadOwn(ctx, args[1], args[2])
 	}
+	if len(args) == 3 && args[0] == "sample" {
+		return nil, sample(args[1], args[2])
+	}
 	if len(args) > 2 && args[0] == "tell" {
 		return nil, tell(args[1], args[2:])
 	}
@@ -177,7 +183,7 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	case verb == "outlive" && args[1] == "zone":
 		return nil, outlive(ctx, c)
 	case verb == "deaths" && len(args) > 3:
-		return deaths(ctx, f, args[1], args[2], args[3:])
+		return deaths(ctx, f, args[1], args[2:])
 	case verb == "moves" && len(args) > 3:
 		return moves(ctx, f, args[1], args[2], args[3], args[4:])
 	case verb == "starts" && len(args) > 2:

@@ -14,19 +14,6 @@ func named(names []string) []workloads.Language {
 	return slices.DeleteFunc(slices.Clone(workloads.Languages), func(l workloads.Language) bool { return len(names) > 0 && !slices.Contains(names, l.Name) })
 }
 
-func deaths(ctx context.Context, f bench.Fleet, times, worker string, command []string) ([]bench.Figure, error) {
-	count, err := strconv.Atoi(times)
-	languages := named(*spoken)
-	if err != nil || len(languages) == 0 {
-		return nil, errUsage
-	}
-	group, err := bench.Reference(languages, *actors, *files)
-	if err != nil {
-		return nil, err
-	}
-	return f.Deaths(ctx, group, worker, count, *calm, command)
-}
-
 func moves(ctx context.Context, f bench.Fleet, times, worker, pace string, names []string) (figures []bench.Figure, err error) {
 	count, err := strconv.Atoi(times)
 	if err != nil {

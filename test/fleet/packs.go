@@ -38,7 +38,7 @@ import (
 var (
 	kept       = pflag.Int("keep", 8, "packs: how many each client keeps, deleting older ones; 0 keeps all")
 	packsEach  = pflag.Int("count", 0, "packs: how many each client puts at most, if not 0")
-	ledgerPath = pflag.String("record", "", "packs: the `file` to which each acknowledged put is added, for verify; it needs --keep 0")
+	ledgerPath = pflag.String("record", "", "packs: the `file` to which each acknowledged put is added, for verify; it needs --keep 0; deaths: the file of failovers")
 )
 
 // A storeRig reaches the founders of a store.

@@ -10,8 +10,13 @@
 //	/status         at once
 //	/check          after comparing all its memory and files
 //	/pace/KIB/MS    after taking that rate, and that rest between turns
+//	/marks          at once, with its own record of its last turns
+//	/burst/N        after noting that it is to have begun N bursts; only the C agent
 //
-// The shell agent has a build loop with git and a compiler for its turns.
+// In a burst a compiler runs, and then eight new processes that write new memory and new files, and check them.
+// Until they end, the agent rewrites its own state at the hot rate.
+//
+// The shell agent has a build loop with git and a compiler for its turns. It keeps no marks.
 package workloads
 
 import (
@@ -90,6 +95,8 @@ type Load struct {
 	Dense   bool
 	// Silent leaves out the transcript.
 	Silent bool
+	// BurstMiB is the new memory that each burst writes. It writes as much to new files, which replace the last burst's.
+	BurstMiB int
 }
 
 // Env returns the environment that gives an agent this load.
@@ -98,7 +105,7 @@ func (l Load) Env() []string {
 	return []string{
 		fmt.Sprint("MEMORY_MIB=", l.MemoryMiB), fmt.Sprint("FILES_MIB=", l.FilesMiB),
 		fmt.Sprint("RATE_KIB=", int(l.RateMiB*1024)), fmt.Sprint("SLEEP_MS=", l.SleepMs),
-		fmt.Sprint("DENSE=", bit[l.Dense]), fmt.Sprint("SILENT=", bit[l.Silent]),
+		fmt.Sprint("DENSE=", bit[l.Dense]), fmt.Sprint("SILENT=", bit[l.Silent]), fmt.Sprint("BURST_MIB=", l.BurstMiB),
 	}
 }
 
@@ -113,4 +120,15 @@ type Report struct {
 	GapMs float64 `json:"gap_ms"`
 	// Bad is the first disagreement that the agent ever found, or empty.
 	Bad string `json:"bad"`
+	// Marks are the agent's last 256 notes of its turn, at least 0.2 s apart, and in no order. Only /marks has them.
+	Marks []Mark `json:"marks"`
+	// Bursts counts the bursts that have ended. The last ended at BurstEndMs, in Unix time.
+	Bursts     int   `json:"bursts"`
+	BurstEndMs int64 `json:"burst_end_ms"`
+}
+
+// A Mark says how many turns an agent had made at a Unix time.
+type Mark struct {
+	Ms   int64  `json:"ms"`
+	Turn uint64 `json:"turn"`
 }

@@ -44,7 +44,7 @@ func (t *trial) firstSaves(ctx context.Context, g Group, limit time.Duration) (a
 		})
 	}
 	began := time.Now()
-	err := t.start(ctx, g, t.subject, 0)
+	err := t.start(ctx, g, 0, t.subject)
 	t.add(anyPace, "first start to all filled (s)", time.Since(began).Seconds())
 	if err = errors.Join(err, watchers.Wait()); err != nil || late.Load() {
 		return late.Load(), err
@@ -72,7 +72,7 @@ func (t *trial) awaitSave(ctx context.Context, a *Agent, filled time.Time, limit
 
 // Starts runs all of a group at once on one worker. It measures their first saves, and then watches them for a period.
 func (f Fleet) Starts(ctx context.Context, g Group, worker string, period time.Duration) ([]Figure, error) {
-	t := &trial{Bench: &Bench{Client: f.Client, Settle: period}, subject: worker, startsAtOnce: len(g.Members)}
+	t := &trial{Bench: &Bench{Client: f.Client, Settle: period}, tally: new(tally), subject: worker, startsAtOnce: len(g.Members)}
 	_, err := t.firstSaves(ctx, g, 5*time.Minute)
 	if err == nil {
 		err = t.watchSaves(ctx)

@@ -12,8 +12,8 @@ import (
 // Moves starts a group on a worker and drains that count times, with the agents moved back in between.
 // It measures the blackouts of both. Each agent checks all its state after each.
 func (f Fleet) Moves(ctx context.Context, g Group, worker string, count int, calm time.Duration) ([]Figure, error) {
-	t := &trial{Bench: &Bench{Client: f.Client}, subject: worker}
-	err := t.start(ctx, g, worker, 0)
+	t := &trial{Bench: &Bench{Client: f.Client}, tally: new(tally), subject: worker}
+	err := t.start(ctx, g, 0, worker)
 	for i := 0; i < count && err == nil; i++ {
 		slog.Info("drain", "group", g.Name, "number", i+1)
 		if err = timers.Sleep(ctx, calm); err == nil {

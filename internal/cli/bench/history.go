@@ -17,7 +17,7 @@ const (
 
 // history compares what a group stores, and how soon it is restored, after few generations and after many.
 func (t *trial) history(ctx context.Context, g Group) error {
-	if err := t.start(ctx, g, t.subject, t.Interval); err != nil {
+	if err := t.start(ctx, g, t.Interval, t.subject); err != nil {
 		return err
 	}
 	err := t.each(ctx, -1, func(ctx context.Context, _ int, a *Agent) error {

@@ -20,6 +20,8 @@ const (
 	Hot     Pace = "hot"
 	// Ticking is idle, and writes no file.
 	Ticking Pace = "ticking"
+	// Bursting is idle for most of a minute, and then writes gigabytes in seconds, with new processes and files.
+	Bursting Pace = "bursting"
 )
 
 // The paces' rates and a node's bandwidth are stated for agents of the full size.
@@ -151,6 +153,30 @@ func Reference(languages []workloads.Language, count, filesMiB int) (Group, erro
 		}
 	}
 	return g, err
+}
+
+// Scattered returns the group of [Node] with the full size of memory, to be dealt out to many workers.
+// Its hot agents have hotFilesMiB, and the others filesMiB. Every second idle agent only ticks.
+func Scattered(languages []workloads.Language, count, filesMiB, hotFilesMiB int) (Group, error) {
+	g, err := Reference(languages, count, filesMiB)
+	for i := range g.Members {
+		m := &g.Members[i]
+		if m.Load.FilesMiB, m.Load.Dense = filesMiB, m.Pace == Hot; m.Pace == Hot {
+			m.Load.FilesMiB = hotFilesMiB
+		}
+	}
+	return g, err
+}
+
+// WithBursts returns the group with count bursting agents more. Each has mib of memory, and writes as much again
+// to new memory and to new files in a burst. They alternate with the first members, which are the hot ones.
+func (g Group) WithBursts(count, mib int) Group {
+	m := Member{workloads.Languages[0], Bursting, workloads.Load{MemoryMiB: mib, FilesMiB: 1 + mib/8, SleepMs: 100, Dense: true, BurstMiB: mib}}
+	g.Members = slices.Clone(g.Members)
+	for i := range count {
+		g.Members = slices.Insert(g.Members, min(2*i+1, len(g.Members)), m)
+	}
+	return g
 }
 
 // Only returns the group without the agents of other paces. One that only ticks is idle too.

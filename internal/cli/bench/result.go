@@ -46,7 +46,7 @@ func (t *tally) add(pace Pace, name string, value float64) {
 func (t *tally) figures(group string) (figures []Figure) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, pace := range []Pace{Ticking, Idle, Typical, busy, Hot, anyPace} {
+	for _, pace := range []Pace{Ticking, Idle, Typical, busy, Bursting, Hot, anyPace} {
 		for _, key := range t.order {
 			if key.pace == pace {
 				v := slices.Sorted(slices.Values(t.samples[key]))
@@ -54,21 +54,27 @@ func (t *tally) figures(group string) (figures []Figure) {
 			}
 		}
 	}
-	if f := t.overMix(secondsLost); f.Samples > 0 {
-		f.Group = group
-		figures = append(figures, f)
+	for _, name := range []string{silence, secondsLost} {
+		if f := t.overMix(name); f.Samples > 0 {
+			f.Group = group
+			figures = append(figures, f)
+		}
 	}
 	return figures
 }
 
-const secondsLost = "seconds lost"
+const (
+	secondsLost = "seconds lost"
+	silence     = "silence (s)"
+)
 
-// overMix weighs the paces' samples by their shares of a fleet, whatever their numbers here. It has none if a pace has none.
+// overMix weighs the paces' samples by their shares of a fleet, whatever their numbers here. Bursting agents count as hot.
+// It has none if a pace has none.
 func (t *tally) overMix(name string) Figure {
 	of := func(pace Pace) []float64 { return t.samples[series{pace, name}] }
 	type sample struct{ value, weight float64 }
 	var all []sample
-	for share, values := range map[float64][]float64{0.60: slices.Concat(of(Idle), of(Ticking)), 0.36: of(Typical), 0.04: of(Hot)} {
+	for share, values := range map[float64][]float64{0.60: slices.Concat(of(Idle), of(Ticking)), 0.36: of(Typical), 0.04: slices.Concat(of(Hot), of(Bursting))} {
 		if len(values) == 0 {
 			return Figure{}
 		}

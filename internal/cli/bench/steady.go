@@ -30,7 +30,7 @@ func (t *trial) control(ctx context.Context, g Group) (s steady, err error) {
 	if err := t.renew(ctx, t.subject); err != nil {
 		return s, err
 	}
-	if err := t.start(ctx, g, t.subject, spec.Never); err != nil {
+	if err := t.start(ctx, g, spec.Never, t.subject); err != nil {
 		return s, err
 	}
 	if err := t.check(ctx); err != nil {

@@ -23,7 +23,15 @@ const (
 	toolLoop      = `while read -r n; do [ "$(wc -c <transcript)" -ge "$n" ] || touch torn; done`
 )
 
+type mark struct {
+	Ms   int64 `json:"ms"`
+	Turn int   `json:"turn"`
+}
+
 type agent struct {
+	marks  [256]mark
+	marked int
+
 	mu                    sync.Mutex
 	rate, debt            float64
 	sleep, gap            time.Duration
@@ -137,6 +145,10 @@ func (a *agent) step() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
+	if now.UnixMilli()-a.marks[a.marked].Ms >= 200 {
+		a.marked = (a.marked + 1) % len(a.marks)
+		a.marks[a.marked] = mark{now.UnixMilli(), a.turn}
+	}
 	a.gap = max(a.gap, now.Sub(a.last)-a.sleep)
 	a.debt, a.last = min(a.debt+now.Sub(a.last).Seconds()*a.rate, perMiB), now
 	for range 50000 {
@@ -180,7 +192,11 @@ func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		a.require(err != nil, "the tool shell disagrees")
 		a.last = time.Now()
 	}
-	_ = json.NewEncoder(w).Encode(map[string]any{"turn": a.turn, "gap_ms": a.gap.Seconds() * 1000, "bad": a.bad})
+	report := map[string]any{"turn": a.turn, "gap_ms": a.gap.Seconds() * 1000, "bad": a.bad}
+	if r.URL.Path == "/marks" {
+		report["marks"] = a.marks
+	}
+	_ = json.NewEncoder(w).Encode(report)
 	a.gap = 0
 }
 

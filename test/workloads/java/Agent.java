@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.ReentrantLock;
@@ -32,7 +33,8 @@ public final class Agent {
   final long[] sums = new long[versions.length];
   final String[] history = new String[1000];
   final OutputStream transcript = new FileOutputStream("transcript");
-  long turn, writes, written;
+  final ArrayDeque<String> marks = new ArrayDeque<>();
+  long turn, writes, written, markedAt;
   int thought;
   double debt, gap, last, lastTool;
   String bad = "";
@@ -106,6 +108,12 @@ public final class Agent {
   }
 
   void step() throws IOException {
+    long ms = System.currentTimeMillis();
+    if (ms - markedAt >= 200) {
+      markedAt = ms;
+      marks.addLast("{\"ms\":" + ms + ",\"turn\":" + turn + "}");
+      if (marks.size() > 256) marks.removeFirst();
+    }
     double now = now();
     gap = Math.max(gap, now - last - sleepMs);
     debt = Math.min(debt + (now - last) * rateKiB / 16 / 1000, PER_MIB);
@@ -139,7 +147,8 @@ public final class Agent {
         require(!new File("torn").exists() && tool.isAlive(), "the tool shell disagrees");
         last = now();
       }
-      byte[] body = ("{\"turn\":" + turn + ",\"gap_ms\":" + gap + ",\"bad\":\"" + bad + "\"}").getBytes();
+      String record = path.equals("/marks") ? String.join(",", marks) : "";
+      byte[] body = ("{\"turn\":" + turn + ",\"gap_ms\":" + gap + ",\"bad\":\"" + bad + "\",\"marks\":[" + record + "]}").getBytes();
       gap = 0;
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);

@@ -46,6 +46,7 @@ for (let f = 0; f < fileChunks / PER_MIB; f++) {
 const transcript = fs.openSync("transcript", "a");
 /** @type {{turn: number, text: string}[]} */
 const history = [];
+const marks = [{ ms: 0, turn: 0 }];
 let turn = 0, writes = 0, written = 0, debt = 0, gap = 0, bad = "", thought = 1;
 let last = performance.now(), lastTool = last;
 
@@ -66,6 +67,8 @@ function visit(i, rewrite) {
 }
 
 function step() {
+  const ms = Date.now();
+  if (ms - marks[marks.length - 1].ms >= 200 && marks.push({ ms, turn }) > 256) marks.shift();
   const now = performance.now();
   gap = Math.max(gap, now - last - sleepMs);
   debt = Math.min(debt + (now - last) * rateKiB / 16 / 1000, PER_MIB);
@@ -95,7 +98,7 @@ function check() {
 http.createServer((request, response) => {
   if (request.url === "/check") check();
   else if (request.url?.startsWith("/pace/")) [rateKiB, sleepMs] = request.url.split("/").slice(2).map(Number);
-  response.end(JSON.stringify({ turn, gap_ms: gap, bad }));
+  response.end(JSON.stringify({ turn, gap_ms: gap, bad, marks: request.url === "/marks" ? marks : [] }));
   gap = 0;
 }).listen(8080, "127.0.0.1");
 step();

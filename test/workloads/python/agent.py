@@ -42,6 +42,7 @@ class Agent:
             Path(f"work/{f}").write_bytes(b"".join(self.renew(first + j, bytearray(TEXT)) for j in range(PER_MIB)))
         self.transcript = os.open("transcript", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self.history: deque[dict[str, int]] = deque(maxlen=1000)
+        self.marks = deque([{"ms": 0, "turn": 0}], maxlen=256)
         self.turn = self.writes = self.written = 0
         self.debt = self.gap = 0.0
         self.bad = ""
@@ -80,6 +81,9 @@ class Agent:
             os.close(fd)
 
     def step(self) -> None:
+        ms = time.time_ns() // 1_000_000
+        if ms - self.marks[-1]["ms"] >= 200:
+            self.marks.append({"ms": ms, "turn": self.turn})
         now = time.monotonic()
         self.gap = max(self.gap, now - self.last - self.sleep)
         self.debt = min(self.debt + (now - self.last) * self.rate, PER_MIB)
@@ -119,7 +123,8 @@ class Handler(BaseHTTPRequestHandler):
             agent.check()
         elif self.path.startswith("/pace/"):
             agent.set_pace(*map(int, self.path.split("/")[2:]))
-        body = json.dumps({"turn": agent.turn, "gap_ms": agent.gap * 1000, "bad": agent.bad}).encode()
+        marks = list(agent.marks) if self.path == "/marks" else []
+        body = json.dumps({"turn": agent.turn, "gap_ms": agent.gap * 1000, "bad": agent.bad, "marks": marks}).encode()
         agent.gap = 0
         self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
