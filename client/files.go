@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -67,6 +70,26 @@ func (f Files) Write(ctx context.Context, path string, data io.ReaderAt, size in
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	_, err := f.client.plain(about(ctx, f.actor), http.MethodPut, f.content(path, nil), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
+	return err
+}
+
+// A File is one for [Files.WriteMany]. Its path is absolute.
+type File struct {
+	Path     string
+	Contents []byte
+}
+
+// WriteMany writes files of up to 8 MiB in all, counting their paths, with one command and one checkpoint. It gives them and their
+// new directories to the account owner, unless that is empty. If one cannot be written, those before it stay.
+func (f Files) WriteMany(ctx context.Context, files []File, owner string, metadata map[string]string) error {
+	var bundle []byte
+	for _, file := range files {
+		for _, field := range [][]byte{[]byte(file.Path), file.Contents} {
+			bundle = append(binary.LittleEndian.AppendUint32(bundle, uint32(len(field))), field...)
+		}
+	}
+	target := f.content(cmp.Or(owner, "."), metadata) + "&many"
+	_, err := f.client.plain(about(ctx, f.actor), http.MethodPut, target, func() io.Reader { return bytes.NewReader(bundle) })
 	return err
 }
 

@@ -70,6 +70,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Sharing a worker's disk](worker-disk.md)
 - [Images lie under the volume, as blocks](images.md)
 - [Applying layers](image-layers.md)
+- [Images as under Docker](images-as-under-docker.md)
 
 ## Snapshots and their cadence
 

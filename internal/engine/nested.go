@@ -80,7 +80,7 @@ func (c *cutter) surveyNested(p *pause, k *capture) (err error) {
 	if !sb.Nests() {
 		return nil
 	}
-	survey, err := nest.NewSurvey(p.Group, sb.HostID())
+	survey, err := nest.NewSurvey(p.Group, sb.IDMap())
 	if err != nil {
 		return err
 	}

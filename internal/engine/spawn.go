@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -45,6 +46,8 @@ type Command struct {
 	Expendable bool
 	// Urgent puts it ahead of the actor's other processes in the queue for processors, for longer than others.
 	Urgent bool
+	// Forked, if not nil, is told its pid before it has run anything.
+	Forked func(pidns.ActorPID) error
 }
 
 // An ExecError says that a command's directory or program cannot be used.
@@ -123,6 +126,11 @@ func (t *Tree) launch(init *tracee.Process, record *slot, c Command) (err error)
 	child := first.Process
 	record.Pid = int32(child.NSPid)
 
+	if c.Forked != nil {
+		if err := c.Forked(child.NSPid); err != nil {
+			return err
+		}
+	}
 	if c.Expendable {
 		if err := os.WriteFile(child.Path("oom_score_adj"), []byte("1000"), 0); err != nil {
 			return err

@@ -26,9 +26,13 @@ func TestProtocol(t *testing.T) {
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
 			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
+			"image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
+	})
+	t.Run("project", func(t *testing.T) {
+		testAProjectsUploadTakesFewCheckpointsAndOutlivesItsHost(c.In(t), newUser(t, c, "project"))
 	})
 	t.Run("failover", func(t *testing.T) { testFailover(c.In(t), newUser(t, c, "failover")) })
 }

@@ -2495,7 +2495,9 @@ type LocateRequest struct {
 	// It is for a user's call that has had no answer yet, and so does not wait without end for the leader's index.
 	Impatient bool `protobuf:"varint,5,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	// It is for a reader that was attached before, which wakes no actor that a user has suspended.
-	Attached      bool `protobuf:"varint,6,opt,name=attached,proto3" json:"attached,omitempty"`
+	Attached bool `protobuf:"varint,6,opt,name=attached,proto3" json:"attached,omitempty"`
+	// The answer is to name a gateway.
+	Gateway       bool `protobuf:"varint,120,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2568,6 +2570,13 @@ func (x *LocateRequest) GetImpatient() bool {
 func (x *LocateRequest) GetAttached() bool {
 	if x != nil {
 		return x.Attached
+	}
+	return false
+}
+
+func (x *LocateRequest) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
 	}
 	return false
 }
@@ -2861,7 +2870,9 @@ type LocateResponse struct {
 	// If asked for, and the actor does not run: the address of a worker that can open its saved files.
 	Reader string `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
 	// For how long the actor has existed. Set only if it was created in this leader's term.
-	Age           *durationpb.Duration `protobuf:"bytes,7,opt,name=age,proto3" json:"age,omitempty"`
+	Age *durationpb.Duration `protobuf:"bytes,7,opt,name=age,proto3" json:"age,omitempty"`
+	// If asked for: the peer address of a gateway.
+	Gateway       string `protobuf:"bytes,120,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2943,6 +2954,13 @@ func (x *LocateResponse) GetAge() *durationpb.Duration {
 		return x.Age
 	}
 	return nil
+}
+
+func (x *LocateResponse) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
 }
 
 type Report_Instance struct {
@@ -3465,14 +3483,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"_\n" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcompleteJ\x04\b\x03\x10\x04\"\x9f\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcompleteJ\x04\b\x03\x10\x04\"\xb9\x01\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\bR\x06reader\x12\x1c\n" +
 	"\timpatient\x18\x05 \x01(\bR\timpatient\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\bR\battached\"\x1f\n" +
+	"\battached\x18\x06 \x01(\bR\battached\x12\x18\n" +
+	"\agateway\x18x \x01(\bR\agateway\"\x1f\n" +
 	"\rResizeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\",\n" +
 	"\x0eResizeResponse\x12\x1a\n" +
@@ -3486,7 +3505,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\fDozeResponse\"'\n" +
 	"\x11AdmitLabelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12AdmitLabelResponse\"\xcf\x01\n" +
+	"\x12AdmitLabelResponse\"\xe9\x01\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3494,7 +3513,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
 	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
 	"\x06reader\x18\x06 \x01(\tR\x06reader\x12+\n" +
-	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age2\xa2\x05\n" +
+	"\x03age\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03age\x12\x18\n" +
+	"\agateway\x18x \x01(\tR\agateway2\xa2\x05\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12<\n" +
 	"\aContest\x12\x17.stet.v1.ContestRequest\x1a\x18.stet.v1.ContestResponse\x12J\n" +

@@ -174,7 +174,10 @@ type StartCommandRequest struct {
 	// It is off because a command that leaves a server behind would not end. See journal/bugs/e2b-commands.md.
 	AllOutput bool `protobuf:"varint,14,opt,name=all_output,json=allOutput,proto3" json:"all_output,omitempty"`
 	// If set, its first process is killed after so long. That counts anew after a move, a suspension or a worker's restart.
-	Timeout       *durationpb.Duration `protobuf:"bytes,15,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout *durationpb.Duration `protobuf:"bytes,15,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// A user other than the image's has the HOME of its own account, and not the one that the image sets.
+	// It is off because `docker exec -u` keeps the image's. Set it to start a session of that user. See journal/images-as-under-docker.md.
+	Login         bool `protobuf:"varint,16,opt,name=login,proto3" json:"login,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +315,13 @@ func (x *StartCommandRequest) GetTimeout() *durationpb.Duration {
 		return x.Timeout
 	}
 	return nil
+}
+
+func (x *StartCommandRequest) GetLogin() bool {
+	if x != nil {
+		return x.Login
+	}
+	return false
 }
 
 type CommandRequest struct {
@@ -1080,7 +1090,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"end_cursor\x18\b \x01(\tR\tendCursorB\f\n" +
 	"\n" +
-	"_exit_code\"\xc7\x03\n" +
+	"_exit_code\"\xdd\x03\n" +
 	"\x13StartCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -1099,7 +1109,8 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1d\n" +
 	"\n" +
 	"all_output\x18\x0e \x01(\bR\tallOutput\x123\n" +
-	"\atimeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xbd\x01\n" +
+	"\atimeout\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x14\n" +
+	"\x05login\x18\x10 \x01(\bR\x05login\"\xbd\x01\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +

@@ -13,11 +13,14 @@ type ImageConfig struct {
 	Env        []string `json:"env,omitempty"`
 	Dir        string   `json:"dir,omitempty"`
 	User       string   `json:"user,omitempty"`
+	// Shell runs the commands of a build that starts from the image. OnBuild says that it has steps for such a build.
+	Shell   []string `json:"shell,omitempty"`
+	OnBuild bool     `json:"on_build,omitempty"`
 }
 
 // Validate holds c to the limits of a command.
 func (c ImageConfig) Validate() error {
-	return ValidateCommand(slices.Concat([]string{c.Dir, c.User}, c.Entrypoint, c.Cmd), c.Env)
+	return ValidateCommand(slices.Concat([]string{c.Dir, c.User}, c.Entrypoint, c.Cmd, c.Shell), c.Env)
 }
 
 // Command returns what an actor runs, given the user's arguments and, unless it is nil, entrypoint.

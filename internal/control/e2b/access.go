@@ -18,7 +18,6 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 	"github.com/stet-run/stet/internal/control/request"
-	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // A tenant is a caller who holds the token with this ID. Its calls' contexts are from [rpc.ForToken].
@@ -112,6 +111,7 @@ func (s *Server) withAccessToken(h http.Handler) http.Handler {
 				return err
 			}
 			user, _, _ := r.BasicAuth()
+			box.foundHome = new("")
 			if box.user = cmp.Or(r.URL.Query().Get("username"), user, defaultUser); !utf8.ValidString(box.user) {
 				return invalid("invalid user %.80q", box.user)
 			}
@@ -152,28 +152,4 @@ func (s *Server) findAnywhere(ctx context.Context, id address.SandboxID) (box sa
 		err = notRunning(id.String())
 	}
 	return box, err
-}
-
-// openPort publishes the port that a host name stands for, and tells a gateway how to reach it.
-func (s *Server) openPort(r *http.Request) (reply, error) {
-	ctx := r.Context()
-	port, id, ok := address.ParseSandboxLabel(r.PathValue("label"))
-	if !ok {
-		return reply{}, invalid("the label names no port of a sandbox")
-	}
-	box, err := s.findAnywhere(ctx, id)
-	if err == nil && !same(box.id(), id.String()) {
-		err = notRunning(id.String())
-	}
-	if err == nil {
-		err = box.wake(ctx, true)
-	}
-	if err == nil && box.actor.Urls[port] == "" {
-		_, err = s.stet.Update(ctx, &v1.UpdateRequest{Name: box.actor.Name, Publish: []uint32{port}})
-	}
-	if err != nil {
-		return reply{}, err
-	}
-	place, err := askLeader(ctx, s.control.Locate, &v1.LocateRequest{Id: id.Actor, Pending: true})
-	return reply{status: http.StatusOK, body: wire.Port{Actor: id.Actor, Number: port, Secret: place.GetRoute().GetTokens()[port]}}, err
 }

@@ -12,6 +12,10 @@ import (
 	"net/http"
 	"path"
 	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/client"
 )
 
 const metadataHeader = "x-metadata-"
@@ -50,6 +54,7 @@ func (b sandbox) upload(w http.ResponseWriter, r *http.Request) error {
 			metadata[key] = values[0]
 		}
 	}
+	pending := &batch{sandbox: b, metadata: metadata}
 	err := eachUpload(r, func(name string, contents io.Reader) error {
 		if name == "" {
 			return errNoPath
@@ -59,12 +64,58 @@ func (b sandbox) upload(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		files = append(files, written{path.Base(p), p, "file", metadata})
-		return b.writeFile(r.Context(), p, contents, metadata)
+		return pending.add(r.Context(), p, contents)
 	})
-	if err == nil {
+	if err = cmp.Or(pending.flush(r.Context()), err); err == nil {
 		reply{status: http.StatusOK, body: files}.ServeHTTP(w, r)
 	}
 	return err
+}
+
+// batchBytes is how much of an upload is gathered for one call. That is also the limit for one of its files.
+const batchBytes = 3 << 20
+
+// A batch gathers the small files of an upload, since each call waits for a checkpoint.
+type batch struct {
+	sandbox
+	metadata map[string]string
+	files    []client.File
+	size     int
+}
+
+// add writes a file after those before it, at the next flush if not now.
+func (b *batch) add(ctx context.Context, p string, contents io.Reader) error {
+	const framing = 8
+	head, err := io.ReadAll(io.LimitReader(contents, batchBytes))
+	if err != nil {
+		return invalid("the contents are cut off: %v", err)
+	} else if len(head) == batchBytes {
+		if err := b.flush(ctx); err != nil {
+			return err
+		}
+		return b.writeFile(ctx, p, io.MultiReader(bytes.NewReader(head), contents), b.metadata)
+	}
+	b.files = append(b.files, client.File{Path: p, Contents: head})
+	if b.size += framing + len(p) + len(head); b.size < batchBytes {
+		return nil
+	}
+	return b.flush(ctx)
+}
+
+func (b *batch) flush(ctx context.Context) error {
+	files, asRoot := b.files, b.sandbox.files()
+	b.files, b.size, asRoot.InPlace = nil, 0, true
+	if len(files) > 1 {
+		if err := asRoot.WriteMany(ctx, files, b.user, b.metadata); connect.CodeOf(err) != connect.CodeUnimplemented { // A worker of version 6 takes one at a time.
+			return err
+		}
+	}
+	for _, f := range files {
+		if err := b.writeFile(ctx, f.Path, bytes.NewReader(f.Contents), b.metadata); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeFile takes one call if the user may write there, and otherwise three more. Only a small file can be sent twice, so a large one takes those at once.

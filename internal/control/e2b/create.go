@@ -43,6 +43,25 @@ const addUser = `if ! grep -qs ^user: /etc/passwd; then
 fi
 [ -d /home/user ] || { umask 22; mkdir -p /home/user; chown "user:$(id -g user)" /home/user; }`
 
+// keepPath undoes what /etc/profile does to PATH, as the packages start each command in a login shell. The profile's own directories come last.
+const keepPath = `[ -f /etc/profile.d/00-stet-path.sh ] || { umask 22; mkdir -p /etc/profile.d; echo '# Puts back the PATH that a command of the sandbox was given.
+if [ -n "${BASH-}" ] && [ -n "${E2B_SANDBOX-}" ] && [ -r /proc/$$/environ ]; then
+	while IFS= read -rd "" stet_given; do
+		case $stet_given in PATH=*) break ;; esac
+	done </proc/$$/environ
+	if [ -n "$stet_given" ]; then
+		stet_rest=$PATH: PATH=${stet_given#PATH=}
+		while [ -n "$stet_rest" ]; do
+			case :$PATH: in *:"${stet_rest%%:*}":*) ;; *) PATH=$PATH:${stet_rest%%:*} ;; esac
+			stet_rest=${stet_rest#*:}
+		done
+	fi
+	unset stet_given stet_rest
+fi' >/etc/profile.d/00-stet-path.sh; }`
+
+// furnishing makes a sandbox's files of any actor's.
+const furnishing = addUser + "\n" + keepPath
+
 type createOptions struct {
 	size
 	TemplateID        string
@@ -175,7 +194,7 @@ func (b *sandbox) prepare(ctx context.Context, labels map[string]string, left *d
 			return err
 		}
 	}
-	if err := b.script(ctx, addUser); err != nil {
+	if err := b.script(ctx, furnishing); err != nil {
 		return err
 	}
 	if home, err := b.filesOf(defaultUser).Stat(ctx, "~"); err == nil && home.Path != defaultHome {

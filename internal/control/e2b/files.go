@@ -80,11 +80,23 @@ func (b sandbox) absolute(ctx context.Context, p string) (string, error) {
 	} else if p == "~" || strings.HasPrefix(p, "~/") {
 		p = p[1:]
 	}
+	home, err := b.home(ctx)
+	return path.Join(home, p), err
+}
+
+// home returns that of the user's account.
+func (b sandbox) home(ctx context.Context) (string, error) {
 	if b.user == defaultUser {
-		return path.Join(cmp.Or(b.label(homeLabel), defaultHome), p), nil
+		return cmp.Or(b.label(homeLabel), defaultHome), nil
 	}
-	home, err := b.filesOf(b.user).Stat(ctx, "~")
-	return path.Join(home.GetPath(), p), err
+	if *b.foundHome == "" {
+		home, err := b.filesOf(b.user).Stat(ctx, "~")
+		if err != nil {
+			return "", err
+		}
+		*b.foundHome = home.Path
+	}
+	return *b.foundHome, nil
 }
 
 var entryTypes = map[string]pb.Entry_Type{"dir": pb.Entry_FILE_TYPE_DIRECTORY, "link": pb.Entry_FILE_TYPE_SYMLINK}

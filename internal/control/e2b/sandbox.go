@@ -51,8 +51,9 @@ const (
 type sandbox struct {
 	tenant
 	actor *v1.Actor
-	// user is as whom a call on commands or files acts.
-	user string
+	// user is as whom a call on commands or files acts. foundHome is that user's, once the call has asked for it.
+	user      string
+	foundHome *string
 }
 
 func (b sandbox) address() address.SandboxID {

@@ -37,6 +37,7 @@ type Server struct {
 	stet        *client.Client
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
+	gateways    *http.Transport
 	secret      string
 	share       Share
 	// signers and searches give turns at checking signed URLs.
@@ -55,7 +56,8 @@ func New(c Config) (*Server, error) {
 	}
 	return &Server{
 		stet: stet, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
-		secret: c.Secret, share: c.Share, signers: semaphore.NewWeighted(maxSigners), searches: semaphore.NewWeighted(1),
+		gateways: rpc.NewTransport(c.Identity, pki.Gateway),
+		secret:   c.Secret, share: c.Share, signers: semaphore.NewWeighted(maxSigners), searches: semaphore.NewWeighted(1),
 	}, nil
 }
 
@@ -63,12 +65,13 @@ func New(c Config) (*Server, error) {
 func (s *Server) Close() {
 	s.stet.Close()
 	s.controllers.Close()
+	s.gateways.CloseIdleConnections()
 }
 
 // Before returns a handler that serves all under [address.Path], and leaves the rest to next.
 func (s *Server) Before(next http.Handler) http.Handler {
 	routes := s.routes()
-	own := http.StripPrefix(address.Path, routes)
+	own := http.StripPrefix(address.Path, s.orPort(routes))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasPrefix(r.URL.Path, address.Path+"/"):

@@ -7,6 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/stet-run/stet/internal/base/monitor"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 var (
@@ -38,5 +41,6 @@ func (g *gateway) monitoring() http.Handler {
 		}
 		return nil
 	})
+	mux.Handle(address.PassPath+"/", rpc.Only(http.StripPrefix(address.PassPath, http.HandlerFunc(g.servePassed)), pki.Controller))
 	return mux
 }

@@ -145,6 +145,9 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 		return nil, cmp.Or(rs.t.Sync(ctx), err) // A leader that has been replaced would not know of a new actor.
 	}
 	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: rs.routeOf(v), Age: AgeOf(v)}
+	if req.Msg.Gateway {
+		res.Gateway = rs.t.Members.Gateway().Peer
+	}
 	if v.State != placement.StateRunning && !runsUntilSaved(v) {
 		if res.Rest = string(v.State); waitsToRun(v) {
 			res.Rest = string(placement.StatePending)

@@ -108,7 +108,11 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, query url.Values,
 	if query.Has("in_place") {
 		req.To = fileop.InPlace + req.To
 	}
-	s, err := f.call(fileop.Write, req)
+	kind := fileop.Write
+	if query.Has("many") {
+		kind = fileop.WriteMany
+	}
+	s, err := f.call(kind, req)
 	if err != nil {
 		return err
 	}

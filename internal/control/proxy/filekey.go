@@ -30,6 +30,10 @@ var salts = map[change]string{
 // The request's name must be qualified, and its To be the operation's argument.
 func FileKey(kind fileop.Kind, req *v1.FileRequest) (string, error) {
 	h := sha256.New()
+	if kind == fileop.WriteMany { // No release has had another key for it.
+		h.Write([]byte(kind))
+		return request.KeyAfter(h, req)
+	}
 	salt, err := base64.StdEncoding.DecodeString(salts[change{kind, kind == fileop.Write && req.To != ""}])
 	if err == nil {
 		err = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(salt)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -208,6 +209,10 @@ func (s *fileCall) outcome(exit int, err error) error {
 	switch {
 	case err != nil || failure == nil:
 		return err
+	case errors.Is(failure, syscall.ENOSYS):
+		return rpc.Errorf(connect.CodeUnimplemented, "the actor's worker is too old for this call: upgrade it")
+	case s.op.Kind == fileop.WriteMany && len(s.complaint) > 0: // That names the file.
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s", strings.ToValidUTF8(string(s.complaint), ""))
 	case errors.Is(failure, fileop.ErrMissing):
 		return rpc.Errorf(connect.CodeNotFound, "%.200q: %v", s.op.Path, failure)
 	}

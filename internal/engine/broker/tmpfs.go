@@ -51,7 +51,7 @@ func (m *mounting) asDirectory() (mode uint32, attributes uint64, ok bool) {
 func (m *mounting) bindDirectory(h *tracee.Process, mode uint32, attributes uint64) error {
 	var tree int
 	if err := m.dirs.Add(func() (err error) {
-		tree, err = m.sb.NewTmpfsDir(mode, int(m.user.Files)-m.sb.HostID(), int(m.group.Files)-m.sb.HostID(), attributes)
+		tree, err = m.sb.NewTmpfsDir(mode, int(m.sb.IDMap().Inner(m.user.Files)), int(m.sb.IDMap().Inner(m.group.Files)), attributes)
 		return err
 	}); err != nil {
 		return err

@@ -443,12 +443,7 @@ func ofKind(all []*description, kind Kind) (descs []*description) {
 }
 
 // innerID turns a user or group of the host into the actor's. One from outside becomes root.
-func (c *capture) innerID(id uint32) uint32 {
-	if id -= uint32(c.sb.HostID()); id < sandbox.IDs {
-		return id
-	}
-	return 0
-}
+func (c *capture) innerID(id uint32) uint32 { return c.sb.IDMap().InnerOr(id, 0) }
 
 func closeAll(fds []int) {
 	_ = parallel.Each(fds, 256, func(fd int) error {

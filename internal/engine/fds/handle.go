@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/host/sandbox"
+
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
@@ -60,7 +62,7 @@ func (r *Restorer) createHandles() (err error) {
 		if h := r.state.Descs[i].Handle; h.Of != 0 {
 			r.copies[i], err = handleOn(r.copies[h.Of-1])
 		} else {
-			r.copies[i], err = h.onNewInode(r.sb.HostID())
+			r.copies[i], err = h.onNewInode(r.sb.IDMap())
 		}
 		if err != nil {
 			return fmt.Errorf("open a pipe or socket with O_PATH: %w", err)
@@ -73,8 +75,8 @@ func handleOn(fd int) (int, error) {
 	return unix.Open(fileref.SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 }
 
-// onNewInode opens h on a pipe or socket that it then closes. root is the host's id for the actor's 0.
-func (h *Handle) onNewInode(root int) (_ int, err error) {
+// onNewInode opens h on a pipe or socket that it then closes.
+func (h *Handle) onNewInode(ids sandbox.IDMap) (_ int, err error) {
 	var ends [2]int
 	if h.Mode&unix.S_IFMT == unix.S_IFSOCK {
 		ends, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -85,7 +87,7 @@ func (h *Handle) onNewInode(root int) (_ int, err error) {
 		return -1, err
 	}
 	defer closeAll(ends[:])
-	if err := errors.Join(unix.Fchown(ends[0], root+int(h.UID), root+int(h.GID)), unix.Fchmod(ends[0], h.Mode&^unix.S_IFMT)); err != nil {
+	if err := errors.Join(unix.Fchown(ends[0], int(ids.Outer(h.UID)), int(ids.Outer(h.GID))), unix.Fchmod(ends[0], h.Mode&^unix.S_IFMT)); err != nil {
 		return -1, err
 	}
 	return handleOn(ends[0])

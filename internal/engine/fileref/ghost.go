@@ -36,9 +36,9 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	if n := t.byInode[inodeOf(st)].n; n != 0 {
 		return n, nil
 	}
-	root := uint32(t.sb.HostID())
-	g := Ghost{Mode: st.Mode, UID: st.Uid - root, GID: st.Gid - root, Atime: st.Atim, Mtime: st.Mtim, Size: st.Size}
-	if g.UID >= sandbox.IDs || g.GID >= sandbox.IDs {
+	ids := t.sb.IDMap()
+	g := Ghost{Mode: st.Mode, UID: ids.Inner(st.Uid), GID: ids.Inner(st.Gid), Atime: st.Atim, Mtime: st.Mtim, Size: st.Size}
+	if g.UID > sandbox.MaxID || g.GID > sandbox.MaxID {
 		g.UID, g.GID = 0, 0 // an owner from the host has no id inside
 	}
 	if st.Nlink == 0 {

@@ -13,7 +13,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/shmem"
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A tmpfs has nothing but the kernel's directory entries, so those are its whole tree, whatever is mounted on it.
@@ -84,12 +83,7 @@ func (t *Table) systemOf(super uint64) *system {
 }
 
 // inner returns the actor's id for one of the host's. One from outside becomes root.
-func (t *Table) inner(id uint64) uint32 {
-	if id -= uint64(t.sb.HostID()); id < sandbox.IDs {
-		return uint32(id)
-	}
-	return 0
-}
+func (t *Table) inner(id uint64) uint32 { return t.sb.IDMap().InnerOr(uint32(id), 0) }
 
 // pathIn returns the source path of an entry of s. In a tmpfs it adds the entry, with all above and below it.
 func (t *Table) pathIn(s *system, dentry uint64) string {

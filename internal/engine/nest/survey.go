@@ -15,12 +15,13 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Survey collects the namespaces of one cut. Goroutines may share it.
 type Survey struct {
 	// These are fixed once it has been made.
-	root    uint32            // The host's id for the actor's 0.
+	users   sandbox.IDMap
 	own     [kindCount]uint64 // The kernel's addresses of the actor's namespaces.
 	sets    map[pidns.ActorPID]Set
 	members map[ID]Members
@@ -31,10 +32,10 @@ type Survey struct {
 	state State
 }
 
-// NewSurvey finds the namespaces of a stopped tree. hostID is the host's id for the actor's root.
+// NewSurvey finds the namespaces of a stopped tree.
 // It reads next to nothing of a tree that has made none.
-func NewSurvey(g *tracee.Group, hostID int) (*Survey, error) {
-	s := &Survey{root: uint32(hostID), sets: map[pidns.ActorPID]Set{}, members: map[ID]Members{}, ids: map[uint64]ID{}}
+func NewSurvey(g *tracee.Group, users sandbox.IDMap) (*Survey, error) {
+	s := &Survey{users: users, sets: map[pidns.ActorPID]Set{}, members: map[ID]Members{}, ids: map[uint64]ID{}}
 	s.state.Pids, s.state.Threads = map[pidns.ActorPID]InnerPid{}, map[pidns.ActorPID]Set{}
 	proxy, user := g.Procs[0].Threads[0].Namespaces(&s.r)
 	s.own = s.addresses(proxy, user)
@@ -193,7 +194,7 @@ func (s *Survey) readUsers(ns kernel.Struct) *Users {
 			at = ns.Number(name + ".forward")
 		}
 		for e := range slices.Chunk(s.r.Block(at, count*extentSize), extentSize) {
-			m = append(m, Extent{Inner: native.Uint32(e), Outer: native.Uint32(e[4:]) - s.root, Count: native.Uint32(e[8:])})
+			m = append(m, Extent{Inner: native.Uint32(e), Outer: s.users.Inner(native.Uint32(e[4:])), Count: native.Uint32(e[8:])})
 		}
 		return m
 	}
@@ -205,7 +206,7 @@ func (s *Survey) readUsers(ns kernel.Struct) *Users {
 	}
 	return &Users{
 		Limits: limits,
-		UID:    uint32(ns.Number("owner")) - s.root, GID: uint32(ns.Number("group")) - s.root, UIDs: readMap("uid_map"), GIDs: readMap("gid_map"),
+		UID:    s.users.Inner(uint32(ns.Number("owner"))), GID: s.users.Inner(uint32(ns.Number("group"))), UIDs: readMap("uid_map"), GIDs: readMap("gid_map"),
 		DenyGroups: ns.Number("flags")&groupsAllowed == 0, MayMapRoot: ns.Number("parent_could_setfcap") != 0,
 	}
 }

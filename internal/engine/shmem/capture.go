@@ -107,7 +107,7 @@ func (s *Set) add(fd int, st *unix.Stat_t, k key, object Object) (_ ID, err erro
 	return s.byKey[k], nil
 }
 
-func (t *Tracker) inside(hostID uint32) uint32 { return hostID - uint32(t.sandbox.HostID()) }
+func (t *Tracker) inside(hostID uint32) uint32 { return t.sandbox.IDMap().Inner(hostID) }
 
 // Capture stages the content of every object that was added, and of every
 // System V segment. The actor must be stopped.

@@ -265,8 +265,8 @@ func (o *Objects) Finish() error {
 }
 
 func (o *Objects) finishFile(object *Object, id ID) error {
-	host, link := o.tracker.sandbox.HostID(), selfLink(o.handles[id-1])
-	chown := func() error { return unix.Chown(link, host+int(object.UID), host+int(object.GID)) }
+	users, link := o.tracker.sandbox.IDMap(), selfLink(o.handles[id-1])
+	chown := func() error { return unix.Chown(link, int(users.Outer(object.UID)), int(users.Outer(object.GID))) }
 	if err := errors.Join(xattr.KeepCapabilities(o.handles[id-1], chown), unix.Chmod(link, object.Mode)); err != nil {
 		return fmt.Errorf("set owner and mode: %w", err)
 	}

@@ -132,8 +132,8 @@ func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, e
 // finishSegment sets what would have been in the way of attaching.
 func (t *Tracker) finishSegment(o *Object) error {
 	return nscall.InNamespace(t.sandbox, "ipc", func() error {
-		id, host := int(o.Segment.ID), uint32(t.sandbox.HostID())
-		desc := unix.SysvShmDesc{Perm: unix.SysvIpcPerm{Uid: host + o.UID, Gid: host + o.GID, Mode: o.Mode}}
+		id, users := int(o.Segment.ID), t.sandbox.IDMap()
+		desc := unix.SysvShmDesc{Perm: unix.SysvIpcPerm{Uid: users.Outer(o.UID), Gid: users.Outer(o.GID), Mode: o.Mode}}
 		_, err := unix.SysvShmCtl(id, unix.IPC_SET, &desc)
 		if err == nil && o.Segment.Locked {
 			_, err = unix.SysvShmCtl(id, shmLock, nil)

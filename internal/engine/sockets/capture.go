@@ -325,10 +325,7 @@ func (c *capture) newID() uint64 {
 // innerID turns a user or group id of the host into the actor's.
 func (c *capture) innerID(id uint32) int {
 	const nobody = 65534
-	if n := int(id) - c.sb.HostID(); n >= 0 && n < sandbox.IDs {
-		return n
-	}
-	return nobody
+	return int(c.sb.IDMap().InnerOr(id, nobody))
 }
 
 func (c *capture) innerCreds(u *unix.Ucred) Creds {

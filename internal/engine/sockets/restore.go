@@ -217,7 +217,7 @@ func lend(p *tracee.Process, fds []int, f func(given []int) error) error {
 // complete gives a socket whose queues are full everything else that it had.
 func (r *Restored) complete(c *Common) error {
 	fd := r.fds[c.ID]
-	if err := unix.Fchown(fd, r.sb.HostID()+c.UID, r.sb.HostID()+c.GID); err != nil {
+	if err := unix.Fchown(fd, int(r.sb.IDMap().Outer(uint32(c.UID))), int(r.sb.IDMap().Outer(uint32(c.GID)))); err != nil {
 		return fmt.Errorf("set owner: %w", err)
 	}
 	for how, shut := range map[int]bool{unix.SHUT_RD: c.ShutRead, unix.SHUT_WR: c.ShutWrite} {

@@ -423,7 +423,7 @@ func (r *Restored) sendMessage(from uint64, to []byte, m Message, passed func(in
 	if m.Creds != nil {
 		control = unix.UnixCredentials(&unix.Ucred{
 			Pid: int32(r.process(*m.Creds).Tgid),
-			Uid: uint32(r.sb.HostID() + m.Creds.UID), Gid: uint32(r.sb.HostID() + m.Creds.GID),
+			Uid: r.sb.IDMap().Outer(uint32(m.Creds.UID)), Gid: r.sb.IDMap().Outer(uint32(m.Creds.GID)),
 		})
 	}
 	var fds []int

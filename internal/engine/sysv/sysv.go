@@ -136,8 +136,8 @@ func RestoreLimits(st *State, init *tracee.Process) error {
 	return errors.Join(ns.setLimits(st.Limits), ns.setLimits(st.Settings))
 }
 
-func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }
-func (ns *namespace) outer(id int) uint32 { return uint32(id + ns.sb.HostID()) }
+func (ns *namespace) inner(id uint32) int { return int(int32(ns.sb.IDMap().Inner(id))) }
+func (ns *namespace) outer(id int) uint32 { return ns.sb.IDMap().Outer(uint32(id)) }
 
 func (ns *namespace) object(id int, p unix.SysvIpcPerm) Object {
 	return Object{

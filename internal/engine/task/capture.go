@@ -203,7 +203,7 @@ func (c *capturer) readStat(p *Process, tgid pidns.HostPID, exited bool) error {
 	p.Start, p.Executed = procstat.Start(c.sb, p.Pid, uint64(stat.Start)), stat.Flags&forkedOnly == 0
 	if p.ExitSignal = stat.ExitSignal; exited && err == nil {
 		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
-		p.Exited.Credentials, err = readIDs(tgid, uint32(c.sb.HostID()))
+		p.Exited.Credentials, err = readIDs(tgid, c.sb.IDMap())
 	}
 	return err
 }
@@ -316,7 +316,7 @@ func (c *capturer) readProcess(p *tracee.Process) error {
 		saved.OOMScoreAdjust = &oom
 	}
 	if login := readLogin(p); login != c.initLogin {
-		saved.LoginUID = new(login - c.sb.HostID())
+		saved.LoginUID = new(int(int32(c.sb.IDMap().Inner(uint32(login)))))
 	}
 	return c.readStat(saved, p.Tgid, p.Pid != p.Tgid)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // Credentials are a thread's ids and capabilities in the actor's user namespace.
@@ -59,14 +60,14 @@ func (c *Credentials) query(s, more *script.Script, status hostproc.Status) {
 	}, unix.SYS_GETGROUPS, usual, few)
 }
 
-// readIDs returns the ids of a thread that cannot be asked. Root is the host's id for the actor's 0.
-func readIDs(tid pidns.HostPID, root uint32) (*Credentials, error) {
+// readIDs returns the ids of a thread that cannot be asked.
+func readIDs(tid pidns.HostPID, ids sandbox.IDMap) (*Credentials, error) {
 	user, group, err := hostproc.ReadIDs(tid)
 	if err != nil {
 		return nil, err
 	}
 	inside := func(i hostproc.IDs) [4]uint32 {
-		return [4]uint32{i.Real - root, i.Effective - root, i.Saved - root, i.Files - root}
+		return [4]uint32{ids.Inner(i.Real), ids.Inner(i.Effective), ids.Inner(i.Saved), ids.Inner(i.Files)}
 	}
 	return &Credentials{UIDs: inside(user), GIDs: inside(group)}, nil
 }
@@ -81,14 +82,14 @@ func (c *capturer) readOuterIDs(t *tracee.Thread, saved *Credentials) error {
 	if _, user := t.Namespaces(&r); user == own && r.Err == nil {
 		return nil
 	}
-	cred, root := r.Struct("cred", r.Field("task_struct", r.FindTask(t.Tid), "real_cred")), uint32(c.sb.HostID())
+	cred, ids := r.Struct("cred", r.Field("task_struct", r.FindTask(t.Tid), "real_cred")), c.sb.IDMap()
 	for i, prefix := range []string{"", "e", "s", "fs"} {
-		saved.UIDs[i], saved.GIDs[i] = uint32(cred.Number(prefix+"uid"))-root, uint32(cred.Number(prefix+"gid"))-root
+		saved.UIDs[i], saved.GIDs[i] = ids.Inner(uint32(cred.Number(prefix+"uid"))), ids.Inner(uint32(cred.Number(prefix+"gid")))
 	}
 	groups := cred.Follow("group_info", "group_info")
 	saved.Groups = nil
 	for group := range slices.Chunk(r.Block(groups.At("gid"), 4*int(groups.Number("ngroups"))), 4) {
-		saved.Groups = le.AppendUint32(saved.Groups, le.Uint32(group)-root)
+		saved.Groups = le.AppendUint32(saved.Groups, ids.Inner(le.Uint32(group)))
 	}
 	if r.Err != nil {
 		return errors.Join(r.Err, hostproc.ErrGone)

@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
-
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 const aclPrefix, accessACL, defaultACL = "system.posix_acl_", aclPrefix + "access", aclPrefix + "default"
@@ -24,16 +22,16 @@ func (all List) Exactly() List {
 	return all
 }
 
-// moveIDs returns an ACL for a sandbox whose first id is to in place of from. It leaves out the ids that are not the sandbox's.
-func moveIDs(acl []byte, from, to int) []byte {
+// moveIDs returns an ACL with its ids translated. It leaves out the ids that are not the sandbox's.
+func moveIDs(acl []byte, move translation) []byte {
 	const headerSize, entrySize, user, group = 4, 8, 2, 8
 	le := binary.LittleEndian
 	moved := slices.Clone(acl[:min(len(acl), headerSize)])
 	for rest := acl[len(moved):]; len(rest) >= entrySize; rest = rest[entrySize:] {
-		if tag, id := le.Uint16(rest), le.Uint32(rest[4:])-uint32(from); tag != user && tag != group {
+		if tag := le.Uint16(rest); tag != user && tag != group {
 			moved = append(moved, rest[:entrySize]...)
-		} else if id < sandbox.IDs {
-			moved = le.AppendUint32(append(moved, rest[:4]...), id+uint32(to))
+		} else if id, ok := move(le.Uint32(rest[4:])); ok {
+			moved = le.AppendUint32(append(moved, rest[:4]...), id)
 		}
 	}
 	return moved

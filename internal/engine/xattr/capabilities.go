@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A file's capabilities end with the id of the root that they are for. Releases that would not translate that
@@ -17,17 +15,17 @@ const capabilities, savedCapabilities = "security.capability", aclPrefix + "capa
 // capabilitiesSize is that of a struct vfs_ns_cap_data.
 const capabilitiesSize = 24
 
-// moveRoot returns them for a sandbox whose first id is to in place of from, or nil if their root is not the sandbox's.
-func moveRoot(value []byte, from, to int) []byte {
+// moveRoot returns them with their root translated, or nil if that is not the sandbox's.
+func moveRoot(value []byte, move translation) []byte {
 	const rootAt = capabilitiesSize - 4
 	if len(value) != capabilitiesSize {
 		return nil
 	}
-	root := binary.LittleEndian.Uint32(value[rootAt:]) - uint32(from)
-	if root >= sandbox.IDs {
+	root, ok := move(binary.LittleEndian.Uint32(value[rootAt:]))
+	if !ok {
 		return nil
 	}
-	return binary.LittleEndian.AppendUint32(slices.Clone(value[:rootAt]), root+uint32(to))
+	return binary.LittleEndian.AppendUint32(slices.Clone(value[:rootAt]), root)
 }
 
 // KeepCapabilities makes a change that takes those from the file, such as a chown or a truncation, and gives them back.

@@ -43,9 +43,9 @@ func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 		}
 		x := Attribute{Name: cbor.ByteString(name), Value: append([]byte(nil), buf[:n]...)}
 		if x.isACL() {
-			x.Value = moveIDs(x.Value, sb.HostID(), 0)
+			x.Value = moveIDs(x.Value, inward(sb))
 		} else if name == capabilities {
-			if x.Name, x.Value = savedCapabilities, moveRoot(x.Value, sb.HostID(), 0); x.Value == nil {
+			if x.Name, x.Value = savedCapabilities, moveRoot(x.Value, inward(sb)); x.Value == nil {
 				continue
 			}
 		}
@@ -58,11 +58,11 @@ func Read(sb *sandbox.Sandbox, fd int) (all List, err error) {
 func (all List) Write(sb *sandbox.Sandbox, fd int) error {
 	for _, x := range all {
 		if x.Name == savedCapabilities || x.Name == capabilities {
-			if x.Name, x.Value = capabilities, moveRoot(x.Value, 0, sb.HostID()); x.Value == nil {
+			if x.Name, x.Value = capabilities, moveRoot(x.Value, outward(sb)); x.Value == nil {
 				return errors.New("a file's capabilities are for a root outside its actor")
 			}
 		} else if x.isACL() {
-			x.Value = moveIDs(x.Value, 0, sb.HostID())
+			x.Value = moveIDs(x.Value, outward(sb))
 		}
 		if err := unix.Setxattr(selfLink(fd), string(x.Name), x.Value, 0); err != nil && (!x.isACL() || !errors.Is(err, unix.ENOTSUP)) {
 			return fmt.Errorf("set attribute %q: %w", x.Name, err)
@@ -72,3 +72,17 @@ func (all List) Write(sb *sandbox.Sandbox, fd int) error {
 }
 
 func selfLink(fd int) string { return "/proc/thread-self/fd/" + strconv.Itoa(fd) }
+
+// A translation gives an id's counterpart on the other side of a sandbox, and reports whether the sandbox has that id.
+type translation func(id uint32) (uint32, bool)
+
+func inward(sb *sandbox.Sandbox) translation {
+	return func(host uint32) (uint32, bool) {
+		id := sb.IDMap().Inner(host)
+		return id, id <= sandbox.MaxID
+	}
+}
+
+func outward(sb *sandbox.Sandbox) translation {
+	return func(id uint32) (uint32, bool) { return sb.IDMap().Outer(id), id <= sandbox.MaxID }
+}

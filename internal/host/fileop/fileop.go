@@ -29,6 +29,9 @@ const (
 	// Write replaces the file that the path leads to with its input, once that has ended, and makes the directories above it.
 	// SIGTERM and SIGHUP call it off.
 	Write Kind = "write"
+	// WriteMany is a Write of each file in its input, which has at most [program.MaxBundle] bytes. In place of a path it takes the
+	// account that is to own the files and new directories, or a dot. A failure leaves the earlier files written.
+	WriteMany Kind = "write-many"
 	// MakeDir makes a directory and those above it, unless they exist.
 	MakeDir Kind = "mkdir"
 	// Rename copies and removes what it has to take to another mount.
@@ -69,7 +72,7 @@ func UndoOf(args []string) []string {
 // NeedsDir reports whether a path of the operation begins in the working directory.
 func (op Op) NeedsDir() bool {
 	relative := func(p string) bool { return !strings.HasPrefix(p, "/") && p != "~" && !strings.HasPrefix(p, "~/") }
-	return relative(op.Path) || op.Kind == Rename && relative(op.Arg)
+	return op.Kind != WriteMany && relative(op.Path) || op.Kind == Rename && relative(op.Arg)
 }
 
 // InPlace, before the argument of a Write, has it keep the inode of a file that exists.

@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
+	"strings"
 
 	oci "github.com/google/go-containerregistry/pkg/v1"
 
@@ -28,11 +30,23 @@ const (
 
 var platform = oci.Platform{OS: "linux", Architecture: "amd64"}
 
+// plainest leaves out of an index's entries those for a later level of amd64, if it has one that every processor runs.
+func plainest(entries []oci.Descriptor) []oci.Descriptor {
+	ours := func(d oci.Descriptor) bool { return d.Platform != nil && d.Platform.Satisfies(platform) }
+	later := func(d oci.Descriptor) bool { return ours(d) && d.Platform.Variant != "" && d.Platform.Variant != "v1" }
+	if !slices.ContainsFunc(entries, func(d oci.Descriptor) bool { return ours(d) && !later(d) }) {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), later)
+}
+
 // An Image is one whose configuration has been read, and whose layers can be.
 type Image struct {
 	// ID is the digest of the configuration.
 	ID     string
 	Config spec.ImageConfig
+	// Dirs must exist in it: the working directory, and those of its volumes.
+	Dirs []string
 
 	rawConfig []byte
 	diffIDs   []oci.Hash
@@ -102,12 +116,20 @@ func newImage(config blob, layers []blob) (*Image, error) {
 		return nil, fmt.Errorf("the image has %d layers: use at most %d", len(layers), maxLayers)
 	}
 	c := file.Config
-	usage := spec.ImageConfig{Entrypoint: c.Entrypoint, Cmd: c.Cmd, Env: c.Env, Dir: path.Join("/", c.WorkingDir), User: c.User}
+	if slices.Equal(c.Entrypoint, []string{""}) { // That is how Docker's tools clear it.
+		c.Entrypoint = nil
+	}
+	c.Env = slices.DeleteFunc(c.Env, func(entry string) bool { return strings.IndexByte(entry, '=') < 1 }) // Such an entry sets nothing.
+	usage := spec.ImageConfig{Entrypoint: c.Entrypoint, Cmd: c.Cmd, Env: c.Env, Dir: path.Join("/", c.WorkingDir), User: c.User, Shell: c.Shell, OnBuild: len(c.OnBuild) > 0}
 	if err := usage.Validate(); err != nil {
 		return nil, fmt.Errorf("the image's configuration: %w", err)
 	}
+	dirs := []string{usage.Dir}
+	for volume := range c.Volumes {
+		dirs = append(dirs, path.Join("/", volume))
+	}
 	id, _, err := oci.SHA256(bytes.NewReader(raw))
-	return &Image{ID: id.String(), Config: usage, rawConfig: raw, diffIDs: file.RootFS.DiffIDs, layers: layers}, err
+	return &Image{ID: id.String(), Config: usage, Dirs: dirs, rawConfig: raw, diffIDs: file.RootFS.DiffIDs, layers: layers}, err
 }
 
 // WriteArchive writes the image as `docker save` would, with its layers compressed as they are.

@@ -4,6 +4,9 @@ import (
 	"archive/tar"
 	"bytes"
 	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,9 +14,12 @@ import (
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/registry"
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"pgregory.net/rapid"
 
@@ -117,4 +123,36 @@ func TestNoLayerChangesAnythingOutsideItsRoot(t *testing.T) {
 			rt.Fatalf("before:\n%safter:\n%s", before, after)
 		}
 	})
+}
+
+func TestThePlainLevelOfAmd64IsChosen(t *testing.T) {
+	plain, later := imagetest.New(t, oci.Config{User: "plain"}), imagetest.New(t, oci.Config{User: "later"})
+	index := mutate.AppendManifests(empty.Index,
+		mutate.IndexAddendum{Add: later, Descriptor: oci.Descriptor{Platform: &oci.Platform{OS: "linux", Architecture: "amd64", Variant: "v3"}}},
+		mutate.IndexAddendum{Add: plain, Descriptor: oci.Descriptor{Platform: &platform}})
+	dir, server := t.TempDir(), httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
+	defer server.Close()
+	_, err := layout.Write(dir, index)
+	must(t, err)
+	ref, err := parseReference(server.URL + "/both:latest")
+	must(t, err)
+	must(t, remote.WriteIndex(ref, index))
+	local, err := OpenLayout(dir)
+	must(t, err)
+	pulled, err := Pull(t.Context(), server.URL+"/both:latest", "", "", http.DefaultTransport)
+	must(t, err)
+	if local.Config.User != "plain" || pulled.Config.User != "plain" {
+		t.Errorf("a layout gave %q, and a registry %q", local.Config.User, pulled.Config.User)
+	}
+}
+
+func TestBzip2IsReadAndXzIsRefusedByName(t *testing.T) {
+	r, err := Decompress(strings.NewReader("BZh91AY&SY\x19\x93\x9bk\x00\x00\x00\x01\x00 \x00 \x00!\x18F\x82\xeeH\xa7\n\x12\x032sm`"))
+	must(t, err)
+	if plain, err := io.ReadAll(r); string(plain) != "a" || err != nil {
+		t.Errorf("got %q, %v", plain, err)
+	}
+	if _, err := Decompress(strings.NewReader("\xfd7zXZ\x00\x00\x04")); err == nil || !strings.Contains(err.Error(), "xz") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -2,6 +2,7 @@ package image
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -88,14 +89,16 @@ func (f files) image() (*Image, error) {
 	err := f.readJSON(savedManifest, &found)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := f(layoutIndex); err != nil {
-			return nil, fmt.Errorf("there is no %s or %s: give an OCI layout or archive, or one from docker save", layoutIndex, savedManifest)
+			return nil, fmt.Errorf("there is no %s or %s: give an OCI layout or archive, or one from docker save, not docker export", layoutIndex, savedManifest)
 		}
 		err = f.search(layoutIndex, 1, map[oci.Hash]bool{}, &found)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(found) != 1 {
+	if len(found) == 0 {
+		return nil, fmt.Errorf("there is no image for %s in it: save one with --platform %[1]s", platform)
+	} else if len(found) > 1 {
 		return nil, fmt.Errorf("there are %d images for %s in it: save exactly one", len(found), platform)
 	}
 	config, err := f(found[0].Config)
@@ -126,7 +129,7 @@ func (f files) search(name string, depth int, seen map[oci.Hash]bool, found *[]s
 	if err := f.readJSON(name, &index); err != nil {
 		return fmt.Errorf("read an index: %w", err)
 	}
-	for _, d := range index.Manifests {
+	for _, d := range plainest(index.Manifests) {
 		if seen[d.Digest] || d.Platform != nil && !d.Platform.Satisfies(platform) {
 			continue
 		}
@@ -142,7 +145,7 @@ func (f files) search(name string, depth int, seen map[oci.Hash]bool, found *[]s
 				return err
 			}
 		} else if err := f.readJSON(blobName(d), &m); err != nil {
-			return fmt.Errorf("read a manifest: %w", err)
+			return fmt.Errorf("read the manifest for %s, which the index lists: %w", cmp.Or(d.Platform, &platform), err)
 		} else if m.Config.MediaType.IsConfig() {
 			image := savedImage{Config: blobName(m.Config)}
 			for _, layer := range m.Layers {

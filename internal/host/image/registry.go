@@ -89,6 +89,27 @@ func parseReference(reference string) (name.Reference, error) {
 	return ref, nil
 }
 
+// imageIn returns the image for this platform. Of several, the library would take the first.
+func imageIn(named *remote.Descriptor) (oci.Image, error) {
+	if !named.MediaType.IsIndex() {
+		return named.Image()
+	}
+	index, err := named.ImageIndex()
+	if err != nil {
+		return nil, err
+	}
+	listed, err := index.IndexManifest()
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range plainest(listed.Manifests) {
+		if d.MediaType.IsImage() && d.Platform != nil && d.Platform.Satisfies(platform) {
+			return index.Image(d.Digest)
+		}
+	}
+	return named.Image()
+}
+
 func pull(ctx context.Context, reference string, auth remote.Option, transport http.RoundTripper) (*Image, error) {
 	ref, err := parseReference(reference)
 	if err != nil {
@@ -97,7 +118,11 @@ func pull(ctx context.Context, reference string, auth remote.Option, transport h
 	if !strings.HasPrefix(reference, "http://") {
 		transport = secureRegistry{transport}
 	}
-	found, err := remote.Image(ref, auth, remote.WithTransport(transport), remote.WithContext(ctx), remote.WithPlatform(platform))
+	named, err := remote.Get(ref, auth, remote.WithTransport(transport), remote.WithContext(ctx), remote.WithPlatform(platform))
+	if err != nil {
+		return nil, err
+	}
+	found, err := imageIn(named)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"compress/bzip2"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -33,14 +34,19 @@ const (
 	// roomStep is how much is written between two looks at the disk, unless one file is larger.
 	roomStep = 16 << 20
 	// An id that an actor does not have becomes nobody.
-	maxID, nobody = 65535, 65534
+	maxID, nobody = 1<<31 - 2, 65534
 	xattrRecord   = "SCHILY.xattr."
 )
 
-// Decompress returns the content of a stream that may be compressed by gzip or zstd.
+// Decompress returns the content of a stream that may be compressed by gzip, zstd or bzip2.
 func Decompress(r io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(r, 1<<20)
-	switch start, _ := buffered.Peek(4); { // An error comes again with the first read.
+	magic, _ := buffered.Peek(10) // An error comes again with the first read.
+	switch start := magic[:min(len(magic), 4)]; {
+	case bytes.HasPrefix(magic, []byte("\xfd7zXZ\x00")):
+		return nil, errors.New("it is compressed by xz, which Stet does not read: use gzip, zstd or bzip2")
+	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
+		return io.NopCloser(bzip2.NewReader(buffered)), nil
 	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return gzip.NewReader(buffered)
 	case bytes.Equal(start, []byte("\x28\xb5\x2f\xfd")), len(start) == 4 && start[0]>>4 == 5 && string(start[1:]) == "\x2a\x4d\x18": // or a skippable frame

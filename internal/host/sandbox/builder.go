@@ -126,7 +126,7 @@ func startChild(p plan) (c child, err error) {
 		defer tasks.Close()
 		files = append(files, tasks.Fd())
 	}
-	ids := []syscall.SysProcIDMap{{HostID: p.HostID, Size: IDs}}
+	ids := IDMap(p.HostID).extents()
 	// The kernel counts inotify's instances and watches, timers and queued signals against the user who made the namespace.
 	// If that were root, one actor could use them up for all.
 	if err := setEffectiveUser(p.HostID); err != nil {

@@ -31,6 +31,7 @@ func enter(p plan) error {
 		// A connection that the worker opens then keeps its mark on the accepting side,
 		// which tells a cut that it leads outside.
 		{"inherit socket marks", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_fwmark_accept", []byte("1"), 0) }},
+		{"open low ports to all users", func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0) }},
 		{"set clocks", func() error { return unshareClocks(p.Offsets) }},
 		{"allow namespaces", func() error {
 			if !p.Nests {
@@ -82,7 +83,7 @@ func changeRoot(devices devnum.Lock, p plan) error {
 	if err := devices.Guard(mountKernelDirs); err != nil {
 		return err
 	}
-	if err := errors.Join(coverKernelFiles(), showCgroup(p), unix.Chdir(newRoot)); err != nil {
+	if err := errors.Join(coverKernelFiles(), coverInitStreams(p), showCgroup(p), unix.Chdir(newRoot)); err != nil {
 		return err
 	}
 	if err := unix.PivotRoot(".", "."); err != nil {
@@ -149,5 +150,5 @@ func execInit(program []byte) error {
 		return err
 	}
 	unix.Umask(0o022)
-	return unix.Exec(fmt.Sprintf("/proc/self/fd/%d", exe), []string{"init"}, nil)
+	return unix.Exec(fmt.Sprintf("/proc/thread-self/fd/%d", exe), []string{"init"}, nil)
 }

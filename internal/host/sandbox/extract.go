@@ -34,7 +34,7 @@ func (s *Sandbox) ExtractAs(ctx context.Context, archive io.Reader, dir string, 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	const owner = 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_FOWNER | 1<<unix.CAP_FSETID
-	return withFileCreds(s.state.HostID+uid, s.state.HostID+gid, owner, func() error {
+	return withFileCreds(int(s.IDMap().Outer(uint32(uid))), int(s.IDMap().Outer(uint32(gid))), owner, func() error {
 		top, err := makeDirs(root, filepath.Join(".", dir), unix.RESOLVE_IN_ROOT)
 		if err != nil {
 			return err

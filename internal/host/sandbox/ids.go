@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IDs is the number of user and group ids inside a sandbox.
+// IDs is the number of user and group ids that a sandbox has to itself. See [IDMap] for the others.
 const IDs = 65536
 
 // Host ids come from a part of the range that systemd sets aside for containers,

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PrepareImage clears the unpacked image at path of what a sandbox needs for itself, and adds its working directory.
-func PrepareImage(path, workDir string) error {
+// PrepareImage clears the unpacked image at path of what a sandbox needs for itself, and adds the directories that its configuration names.
+func PrepareImage(path string, dirs ...string) error {
 	root, err := os.OpenRoot(path)
 	if err != nil {
 		return err
@@ -32,11 +32,14 @@ func PrepareImage(path, workDir string) error {
 		return err
 	}
 	defer top.Close()
-	dir, err := makeDirs(top, filepath.Join(".", workDir), unix.RESOLVE_IN_ROOT)
-	if err != nil {
-		return fmt.Errorf("make the working directory: %w", err)
+	for _, name := range dirs {
+		dir, err := makeDirs(top, filepath.Join(".", name), unix.RESOLVE_IN_ROOT)
+		if err != nil {
+			return fmt.Errorf("make the directory %.200q: %w", name, err)
+		}
+		dir.Close()
 	}
-	return dir.Close()
+	return nil
 }
 
 // furnishImage writes the files that describe the actor, except those that it has changed.

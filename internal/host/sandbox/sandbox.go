@@ -153,8 +153,7 @@ func (s *Sandbox) Pid() pidns.HostPID { return s.state.Pid }
 // Root returns [Config.Root], if this release started the sandbox.
 func (s *Sandbox) Root() string { return s.state.Root }
 
-// HostID returns the host's id for root inside. Id n inside is HostID()+n on the
-// host, for users and groups.
+// HostID returns the host's id for root inside.
 func (s *Sandbox) HostID() int { return s.state.HostID }
 
 // MemoryLimit returns [Config.Memory], or what [Sandbox.Resize] has made of it.

@@ -153,6 +153,9 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 	if err := Destroy(c.Dir); err != nil {
 		return nil, err
 	}
+	if err := makeStreamsDir(c); err != nil {
+		return nil, err
+	}
 	p := plan{Config: c}
 	if !c.Image {
 		if err := devnum.Hold(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/user"
@@ -28,12 +29,14 @@ func (s *Sandbox) User(name string) (User, error) {
 	}
 	u := User{UID: uint32(found.Uid), GID: uint32(found.Gid), Home: found.Home}
 	for _, id := range append(found.Sgids, found.Uid, found.Gid) {
-		if id < 0 || id >= IDs {
-			return User{}, fmt.Errorf("user %.80q has the id %d: use ids below %d", name, id, IDs)
+		if id < 0 || id > MaxID {
+			return User{}, fmt.Errorf("user %.80q has the id %d: use ids up to %d", name, id, MaxID)
 		}
 	}
-	for _, id := range found.Sgids {
-		u.Groups = append(u.Groups, uint32(id))
+	for _, id := range append([]int{found.Gid}, found.Sgids...) { // With its own group listed, no set-gid program sheds that.
+		if !slices.Contains(u.Groups, uint32(id)) {
+			u.Groups = append(u.Groups, uint32(id))
+		}
 	}
 	return u, nil
 }

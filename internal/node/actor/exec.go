@@ -33,12 +33,16 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 		cmd.Dir = strings.TrimSuffix(cmp.Or(image.Dir, workDir)+"/"+cmd.Dir, "/")
 	}
 	home := "/root"
-	if name := cmp.Or(s.User, image.User); name != "" {
+	name := cmp.Or(s.User, image.User)
+	if name == "" && in.record.Spec.Image != "" { // An image's root has the home and the groups that its files give it.
+		name = "0"
+	}
+	if name != "" {
 		u, err := in.sandbox.User(name)
 		if err != nil {
 			return cmd, err
 		}
-		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, u.Home
+		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, cmp.Or(u.Home, "/")
 	}
 	if s.Dir == "" { // As after a login. Otherwise no plain command could make the directory again.
 		cmd.OtherDirs = []string{home, "/"}
@@ -47,7 +51,13 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 	if cmd.TTY {
 		defaults = append(defaults, "TERM=xterm")
 	}
-	cmd.Env = spec.MergeEnv(defaults, image.Env, in.record.Spec.Env, s.Env)
+	var login []string
+	if isFileCall := len(s.Args) > 0 && s.Args[0] == fileop.Path; s.User != "" && len(image.Env) > 0 && (s.Login || isFileCall) {
+		if own, err := in.sandbox.User(cmp.Or(image.User, "0")); err != nil || own.UID != cmd.User.UID {
+			login = []string{"HOME=" + home}
+		}
+	}
+	cmd.Env = spec.MergeEnv(defaults, image.Env, login, in.record.Spec.Env, s.Env)
 	return cmd, nil
 }
 

@@ -38,6 +38,8 @@ type Spec struct {
 	Args, Env []string
 	// Dir and User are the actor's if they are empty.
 	Dir, User string
+	// Login gives a user other than the image's the home of its own account.
+	Login bool
 	// TTY gives it a terminal of Rows by Cols. Without that or Stdin, it reads /dev/null.
 	Stdin, TTY bool
 	Rows, Cols uint16

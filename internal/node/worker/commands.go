@@ -57,7 +57,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		return nil, nil, errNoSession(req.Id)
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
-	s.Ephemeral, s.AllOutput, s.Timeout = req.Ephemeral, req.AllOutput, req.Timeout.AsDuration()
+	s.Login, s.Ephemeral, s.AllOutput, s.Timeout = req.Login, req.Ephemeral, req.AllOutput, req.Timeout.AsDuration()
 	s.Seen, s.Undone = seen, seen != 0 && r.rolledBack(seen)
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)

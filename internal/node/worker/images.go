@@ -228,7 +228,7 @@ func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenan
 		if err := found.Unpack(ctx, root, room); err != nil {
 			return err
 		}
-		return sandbox.PrepareImage(root, found.Config.Dir)
+		return sandbox.PrepareImage(root, found.Dirs...)
 	}, room)
 	if written(); err != nil {
 		return entry, badImage(err)

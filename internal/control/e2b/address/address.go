@@ -20,6 +20,8 @@ const (
 	Path = "/e2b"
 	// PortPath, followed by the label of a host name, is where a gateway has a sandbox's port published. The answer is a wire.Port.
 	PortPath = "/ports/"
+	// PassPath, followed by the path of a port's URL, is where a gateway's peer address takes requests from controllers.
+	PassPath = "/pass"
 	// APILabel begins the host name of the calls about sandboxes.
 	APILabel = "api"
 	// EnvdPort is the port in the host name of a sandbox's commands and files.

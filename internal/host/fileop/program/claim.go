@@ -18,6 +18,7 @@ const (
 )
 
 func claimFile(fd int, side int64) (c claim, err error) {
+	c.root = -1
 	var st syscall.Stat_t
 	if err := syscall.Fstat(fd, &st); err != nil {
 		return c, err

@@ -82,8 +82,8 @@ func (d *description) putFile(name, path string, st *syscall.Stat_t) {
 	d.put("")
 }
 
-// readNames returns the first name for each id in /etc/passwd or /etc/group, as far as it can be read.
-func readNames(path string) map[uint32]string {
+// readAccounts returns /etc/passwd or /etc/group, as far as it can be read.
+func readAccounts(path string) []byte {
 	const most = 4 << 20
 	st, err := find(syscall.Stat, path)
 	if err != nil || !is(st, syscall.S_IFREG) {
@@ -94,9 +94,15 @@ func readNames(path string) map[uint32]string {
 		return nil
 	}
 	defer syscall.Close(fd)
-	text, names := make([]byte, min(st.Size, most)), map[uint32]string{}
+	text := make([]byte, min(st.Size, most))
 	n, _ := syscall.Read(fd, text)
-	for line := range bytes.SplitSeq(text[:max(n, 0)], []byte("\n")) {
+	return text[:max(n, 0)]
+}
+
+// readNames returns the first name for each id in such a file.
+func readNames(path string) map[uint32]string {
+	names := map[uint32]string{}
+	for line := range bytes.SplitSeq(readAccounts(path), []byte("\n")) {
 		if fields := bytes.SplitN(line, []byte(":"), 4); len(fields) >= 3 {
 			if id, err := strconv.ParseUint(string(fields[2]), 10, 32); err == nil {
 				names[uint32(id)] = cmp.Or(names[uint32(id)], string(fields[0]))

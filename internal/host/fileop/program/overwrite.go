@@ -11,7 +11,12 @@ const InPlace = "user.stet-in-place= "
 // Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [finish].
 func overwrite(path, filled, attributes string) (done bool) {
 	st, err := find(syscall.Stat, filled)
-	var from, to int // The process ends with the write, and that closes them.
+	from, to, c := -1, -1, claim{root: -1}
+	defer func() {
+		for _, fd := range []int{from, to, c.root} { // That ends their locks.
+			syscall.Close(fd)
+		}
+	}()
 	if err == nil {
 		from, err = syscall.Open(filled, syscall.O_RDONLY, 0)
 	}
@@ -22,7 +27,7 @@ func overwrite(path, filled, attributes string) (done bool) {
 		return false
 	}
 	const keepSize = 1
-	c, err := claimFile(to, writing)
+	c, err = claimFile(to, writing)
 	ready := err == nil && !c.meets(reading) && syscall.Flock(to, syscall.LOCK_EX|syscall.LOCK_NB) == nil && (st.Size == 0 || syscall.Fallocate(to, keepSize, 0, st.Size) == nil)
 	if !ready {
 		return false

@@ -61,8 +61,10 @@ func run(kind, path, arg string) (err error) {
 		return list(path, depth)
 	case "write":
 		return write(path, arg)
+	case "write-many":
+		return writeMany(path, arg)
 	case "mkdir":
-		return makeDirs(path)
+		return makeDirs(path, unchanged)
 	case "remove":
 		return remove(path)
 	case "discard":

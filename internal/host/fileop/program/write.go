@@ -11,7 +11,7 @@ import (
 	"syscall"
 )
 
-func makeDirs(path string) error {
+func makeDirs(path string, to owner) error {
 	for end := 1; end <= len(path); end++ {
 		if end < len(path) && path[end] != '/' {
 			continue
@@ -22,12 +22,16 @@ func makeDirs(path string) error {
 			} else if !is(st, syscall.S_IFDIR) {
 				return syscall.ENOTDIR
 			}
+		} else if to != unchanged {
+			if err := syscall.Lchown(path[:end], to.uid, to.gid); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// A filling is the new file of a write, which SIGTERM and SIGHUP call off.
+// A filling is the new file of a write, which SIGTERM and SIGHUP call off. Nothing calls off the zero value.
 type filling struct {
 	// mu keeps it from being called off while it is created, and from its rename on.
 	mu sync.Mutex
@@ -88,7 +92,12 @@ func (f *filling) end(deliver func() error, err error) error {
 }
 
 func write(path, attributes string) error {
-	f, inPlace := newFilling(), hasPrefix(attributes, InPlace)
+	return newFilling().write(path, attributes, unchanged, func(fd int) error { return pour(0, fd, math.MaxInt64) })
+}
+
+// write replaces the file at path with what contents writes.
+func (f *filling) write(path, attributes string, to owner, contents func(fd int) error) error {
+	inPlace := hasPrefix(attributes, InPlace)
 	if inPlace {
 		attributes = attributes[len(InPlace):]
 	}
@@ -107,26 +116,31 @@ func write(path, attributes string) error {
 	} else if old != nil {
 		mode = 0o600
 	}
-	if err := makeDirs(dir); err != nil {
+	if err := makeDirs(dir, to); err != nil {
 		return err
 	}
 	fd, err := f.create(path, mode)
 	if err != nil {
 		return err
 	}
-	return f.end(func() error {
+	if err = contents(fd); err == nil {
+		err = complete(fd, path, attributes, old)
+	}
+	return f.end(func() (err error) {
 		if inPlace && overwrite(path, f.path, attributes) {
-			return syscall.Unlink(f.path)
+			err = syscall.Unlink(f.path)
+		} else {
+			err = syscall.Rename(f.path, path)
 		}
-		return syscall.Rename(f.path, path)
-	}, fill(fd, path, attributes, old))
+		if err == nil && to != unchanged {
+			err = syscall.Lchown(path, to.uid, to.gid)
+		}
+		return err
+	}, err)
 }
 
-// fill makes fd all that the file at path is to be, and closes it. First is what was there at the start, if anything.
-func fill(fd int, path, attributes string, first *syscall.Stat_t) error {
-	if err := pour(0, fd, math.MaxInt64); err != nil {
-		return err
-	}
+// complete makes fd all else that the file at path is to be, and closes it. First is what was there at the start, if anything.
+func complete(fd int, path, attributes string, first *syscall.Stat_t) error {
 	if err := setAttributes(fd, attributes); err != nil {
 		return err
 	}
