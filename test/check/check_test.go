@@ -56,6 +56,26 @@ func TestPromisesHoldForAHotActor(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldForBurstyActors(t *testing.T) {
+	t.Parallel()
+	load := record.Load{Actors: 2, Bursty: true}
+	h, v := play(t, load, "hot-unheard", "hot-unheard-successor-restarts", "hot-saved-and-both-lost")
+	if len(v.Violations) > 0 || v.Cases["noneIsHeardEarly"] == 0 {
+		t.Error("a promise was broken, or not tested")
+	}
+	heard := map[history.Channel]bool{}
+	for _, a := range h.Actors {
+		for _, w := range a.Words {
+			heard[w.Channel] = true
+		}
+	}
+	for _, channel := range []history.Channel{history.ByDatagram, history.ByLookUp, history.ByLog, history.ByCommand, history.ByFile, history.ByEvent, history.ByAnswer} {
+		if !heard[channel] {
+			t.Errorf("no instance was heard by %s", channel)
+		}
+	}
+}
+
 func TestConversationsUnderTLSAreExactThroughDeaths(t *testing.T) {
 	t.Parallel()
 	load := record.Load{Special: []history.Kind{history.Streaming, history.DurableStreams, history.DurableStreams}, Node: "worker-1"}

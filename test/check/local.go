@@ -39,7 +39,7 @@ func localCommand(o *options) *cobra.Command {
 				return err
 			}
 			load := o.load(cmd, node)
-			load.Errands, load.Mixed = errands && node == "", plan.From != ""
+			load.Errands, load.Mixed, load.Bursty = errands && node == "", plan.From != "", plan.Bursty
 			h, err := runLocal(cmd.Context(), binary, o.dir, load, plan)
 			return errors.Join(err, o.finish(h, ""))
 		},
@@ -54,6 +54,8 @@ func localCommand(o *options) *cobra.Command {
 	// This checks forwarding by workers, which a cluster with an egress node seldom uses. It is
 	// off as in 'stet up'. Turn it on for half of a full check's runs. See journal/promise-check.md.
 	flags.BoolVar(&plan.Direct, "direct", false, "use no egress node, so that workers forward connections")
+	flags.BoolVar(&plan.Bursty, "bursty", false, "have actors keep turning hot and calm, and aim the faults at their owners and followers")
+	flags.BoolVar(&plan.AsS3, "as-s3", false, "have the cluster treat its store as a cloud's S3")
 	flags.BoolVar(&errands, "errands", true, "also run errands, unless --node is given")
 	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
 	return cmd

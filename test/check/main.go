@@ -41,6 +41,7 @@ func main() {
 	flags.DurationVar(&o.limits.Pause, "pause-limit", judge.Promised.Pause, "the bound on pauses at p99, or 0 for none")
 	flags.DurationVar(&o.limits.Recovery, "recovery-limit", judge.Promised.Recovery, "the bound on an actor's absence, or 0 for none")
 	flags.DurationVar(&o.limits.Stop, "stop-limit", judge.Promised.Stop, "the bound on an actor's stops in an outage, or 0 for none")
+	flags.DurationVar(&o.limits.Lag, "lag-limit", judge.Promised.Lag, "the bound on the age of a bursty actor's newest cut, or 0 for none")
 	root.AddCommand(watchCommand(o), judgeCommand(o), plantCommand(o), verdictsCommand(o))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/stet-run/stet/internal/base/pki"
@@ -41,19 +42,20 @@ type Cluster struct {
 	// Target is how clients reach it.
 	Target record.Target
 
-	binary, dir string
-	direct      bool
-	bandwidth   int
-	stores      int
-	world       *world.World
-	names       net.PacketConn
-	janitor     *exec.Cmd
-	line        io.Closer
+	binary, dir  string
+	direct, asS3 bool
+	bandwidth    int
+	stores       int
+	world        *world.World
+	names        net.PacketConn
+	hearName     atomic.Pointer[func(string)]
+	janitor      *exec.Cmd
+	line         io.Closer
 }
 
 // Start brings up a cluster of the stet binary in a new directory, as the plan needs it. Close removes it, all but its logs.
 func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err error) {
-	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, bandwidth: p.bandwidth(), stores: cmp.Or(p.Stores, replicas)}
+	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, asS3: p.AsS3, bandwidth: p.bandwidth(), stores: cmp.Or(p.Stores, replicas)}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -106,6 +108,9 @@ func (c *Cluster) up(ctx context.Context) error {
 		c.world.Flag()}
 	if c.stores != replicas { // Earlier binaries lack these flags.
 		args = append(args, fmt.Sprint("--stores=", c.stores), fmt.Sprint("--zones=", replicas))
+	}
+	if c.asS3 {
+		args = append(args, "--as-s3")
 	}
 	return c.stet(ctx, args...)
 }

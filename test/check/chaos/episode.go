@@ -28,6 +28,8 @@ type Plan struct {
 	Stories []string
 	// Direct leaves out the egress node, so that workers forward the connections of actors that have left.
 	Direct bool
+	// Bursty draws the stories that aim at the owners and followers of bursty actors, and AsS3 has the cluster treat its store as a cloud's.
+	Bursty, AsS3 bool
 	// Stores is the number of store nodes, in three zones. Zero means three.
 	Stores int
 	// From, if not empty, is the binary that founds the cluster. A node that is started again has the present one.
@@ -80,6 +82,9 @@ func (p Plan) episode(n int, random *rand.Rand) (drawn []story) {
 	}
 	var urn []story
 	for _, s := range stories {
+		if p.Bursty {
+			s.weight = burstyWeights[s.name]
+		}
 		urn = append(urn, slices.Repeat([]story{s}, s.weight)...)
 	}
 	for want := 1 + random.IntN(3); len(drawn) < want; {
@@ -112,6 +117,9 @@ func (c *Cluster) Source(p Plan) record.Source {
 					}
 					story.play(s)
 					s.mend()
+					for _, wait := range s.after {
+						wait()
+					}
 					errs[i] = s.err
 				})
 			}
@@ -139,6 +147,19 @@ type scene struct {
 	lane lane
 	err  error
 	open []wound
+	// after waits for the calls that outlast the story's faults.
+	after []func()
+}
+
+// aside returns a scene whose faults are mended apart from those of s.
+func (s *scene) aside() *scene {
+	return &scene{Rand: s.Rand, c: s.c, r: s.r, ctx: s.ctx, lane: s.lane, err: s.err}
+}
+
+// join mends such a scene, and takes its error.
+func (s *scene) join(other *scene) {
+	other.mend()
+	s.do(func() error { return other.err })
 }
 
 // A wound is a fault that has yet to be undone.

@@ -48,7 +48,7 @@ func slowSuccessor(s *scene) {
 }
 
 func (s *scene) slow(node string) {
-	s.inflict(history.Fault{Kind: history.Isolate, Node: node, Direction: "in"}, s.command("slow", node), s.command("heal", node))
+	s.inflict(history.Fault{Kind: history.Isolate, Node: node, Direction: "in", Slow: true}, s.command("slow", node), s.command("heal", node))
 }
 
 // firstZone returns the nodes of a lane that 'stet up' puts in the first of three zones.

@@ -7,11 +7,12 @@ import (
 	"strings"
 	"time"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/test/check/history"
 	"github.com/stet-run/stet/test/check/record"
 )
 
-// These stories need an actor of the kind [history.Hot], whose follower has a cut that the store lacks.
+// These stories need a bursty actor, or one of the kind [history.Hot], whose follower has a cut that the store lacks.
 
 // hotBandwidth is what workers may send the store in a plan that has one of them. It keeps that actor waiting.
 const hotBandwidth = 4_000_000
@@ -23,7 +24,7 @@ func (p Plan) bandwidth() int {
 	if slices.Contains(p.Stories, "hot-crowd") {
 		return crowd * hotBandwidth
 	}
-	if slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
+	if p.Bursty || slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
 		return hotBandwidth
 	}
 	return 0
@@ -31,8 +32,10 @@ func (p Plan) bandwidth() int {
 
 // ahead waits for such a cut. The follower is the worker that has last been sent a full pack.
 func (s *scene) ahead() (actor int, owner, follower string) {
-	actor = s.r.Find(history.Hot)
-	s.do(func() (err error) { owner, err = s.r.Ahead(s.ctx, actor); return err })
+	var v *v1.Actor
+	s.do(func() (err error) { actor, v, err = s.r.Ahead(s.ctx, s.IntN(1<<20)); return err })
+	owner = v.GetNode()
+	follower = s.other(owner)
 	var newest time.Time
 	for _, node := range s.nodes(onWorkers) {
 		_ = filepath.Walk(filepath.Join(s.c.disk(node), "warm"), func(_ string, info fs.FileInfo, err error) error { // Packs come and go.
@@ -43,6 +46,12 @@ func (s *scene) ahead() (actor int, owner, follower string) {
 		})
 	}
 	return actor, owner, follower
+}
+
+func (s *scene) failLeader() {
+	if leader := s.r.Leader(s.ctx); leader != "" {
+		s.fail(s.pick("kill", "pause", "isolate"), leader)
+	}
 }
 
 func (s *scene) anyEnd() string { return s.pick("kill", "pause", "hang", "isolate") }
@@ -69,7 +78,7 @@ func hotOwnerFails(s *scene) {
 func hotOwnerRestarts(s *scene) {
 	_, owner, _ := s.ahead()
 	s.wait(0, 3)
-	s.fail("restart", owner)
+	s.restart(owner)
 	s.wait(0, 4)
 	s.fail("kill", owner)
 	s.replaced(owner)
@@ -99,6 +108,45 @@ func hotFollowerFails(s *scene) {
 	s.wait(1, 8)
 	s.mend()
 	hotOwnerFails(s)
+}
+
+// hotFollowerStaysAway gives another worker the time to follow in its place, and then fails the owner too.
+func hotFollowerStaysAway(s *scene) {
+	actor, _, follower := s.ahead()
+	s.fail(s.anyEnd(), follower)
+	s.wait(17, 20)
+	s.strike(s.r.Node(actor))
+}
+
+func hotLeaderFails(s *scene) {
+	owner, _ := intoAdoption(s)
+	s.failLeader()
+	s.replaced(owner)
+}
+
+// hotLongOutage has cuts go on without the store, through a restart of the owner and the start of a program that is new to the actor. Then the owner fails.
+func hotLongOutage(s *scene) {
+	actor, owner, _ := s.ahead()
+	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(onStores)[s.IntN(2):]...)
+	s.wait(0, 3)
+	s.r.Start(s.ctx, actor, "timeout", "30", s.pick("sha1sum", "sha512sum", "b2sum", "sort", "wc", "tac"), "-")
+	if s.wait(0, 3); s.IntN(3) > 0 {
+		s.restart(owner)
+	}
+	s.wait(17, 19)
+	s.fail(s.anyEnd(), owner)
+	s.wait(0, 3)
+}
+
+// hotSavedAndBothLost wipes the owner and the follower, or all workers, as soon as a call has said that the actor is saved.
+func hotSavedAndBothLost(s *scene) {
+	actor, owner, follower := s.ahead()
+	s.r.Confirm(s.ctx, actor, s.IntN(1<<20))
+	lost := []string{owner, follower}
+	if s.IntN(3) == 0 || s.r.Owner(s.ctx, actor) != owner {
+		lost = s.nodes(onWorkers)
+	}
+	s.fail("wipe", lost...)
 }
 
 func hotBothFail(s *scene) {

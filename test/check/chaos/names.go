@@ -19,10 +19,14 @@ func (c *Cluster) serveNames(context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Target.Names = func(hear func(string)) { c.hearName.Store(&hear) }
 	server := dns.Server{PacketConn: c.names, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
 		q, reply := query.Question[0], new(dns.Msg).SetReply(query)
 		if reply.RecursionAvailable = true; q.Qtype == dns.TypeA {
 			reply.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: q.Qtype, Class: q.Qclass}, A: networktest.Public.AsSlice()}}
+		}
+		if hear := c.hearName.Load(); hear != nil {
+			(*hear)(q.Name)
 		}
 		if q.Name != "slow.test." {
 			_ = w.WriteMsg(reply) // It may be lost anyway.

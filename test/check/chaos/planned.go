@@ -92,6 +92,17 @@ func deathInRestart(s *scene) {
 	s.replaced(node)
 }
 
+// restart ends a node's process by SIGTERM or SIGKILL, and returns once there is a new one.
+func (s *scene) restart(node string) {
+	restart := s.aside()
+	if s.IntN(2) == 0 {
+		restart.terminate(node)
+	} else {
+		restart.fail("restart", node)
+	}
+	s.join(restart)
+}
+
 func plannedRestart(s *scene) { s.terminate(s.nodes(s.lane)[0]) }
 
 // hastyStop gives a gateway or an egress node less time to stop than connections last. Those that are left must not end as if complete.

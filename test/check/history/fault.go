@@ -50,6 +50,8 @@ type Fault struct {
 	// Peers limits an isolation to some roles and nodes, and Direction to "in" or "out".
 	Peers     []string `json:",omitempty"`
 	Direction string   `json:",omitempty"`
+	// Slow says that it only throttles the traffic.
+	Slow bool `json:",omitempty"`
 }
 
 // ReadFaults adds faults that someone else injected, from JSON objects such as

@@ -53,6 +53,8 @@ type History struct {
 // An Actor is all that was seen of one actor. Each list is in the order of its ends.
 type Actor struct {
 	Kind Kind
+	// Bursty says that it keeps turning hot and calm, and that each instance tells its word on every channel.
+	Bursty bool `json:",omitempty"`
 	// Instances are by epoch.
 	Instances map[uint64]Instance
 	Replies   []Reply
@@ -65,8 +67,10 @@ type Actor struct {
 	// Blanks are the answers of inspect that said it does not know the generation.
 	Blanks []Span
 	// Commits has each distinct entry that any head listed.
-	Commits []Commit
-	Beats   []Beat
+	Commits       []Commit
+	Beats         []Beat
+	Words         []Word
+	Confirmations []Confirmation `json:",omitempty"`
 	// Damage is what fsck reported.
 	Damage []string
 	// Pinned is the generation that got a label before the first fault, and Kept the one that had it after the last.
@@ -139,6 +143,8 @@ type View struct {
 	Pause time.Duration
 	// Age is that of its last committed cut, if it has one.
 	Age *time.Duration `json:",omitempty"`
+	// FollowerAge is that of a later cut on its follower, if there is one.
+	FollowerAge *time.Duration `json:",omitempty"`
 	// Loss is the last rollback that nobody asked for, if any.
 	Loss *Loss `json:",omitempty"`
 }

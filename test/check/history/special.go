@@ -1,6 +1,9 @@
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Kind says which feature an actor and its clients put to the test.
 type Kind string
@@ -44,6 +47,11 @@ const (
 
 // RepliesDurably reports whether each reply waits for a commit.
 func (k Kind) RepliesDurably() bool { return k == DurableReplies || k == DurableStreams }
+
+// MayBurst reports whether an actor of the kind can be bursty too.
+func (k Kind) MayBurst() bool {
+	return slices.Contains([]Kind{Plain, DurableReplies, Tenant, Threaded, Holding, Streaming, DurableStreams}, k)
+}
 
 // Special lists the kinds that suit every story, but for the plain one.
 var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming, Holding}

@@ -69,10 +69,12 @@ type Limits struct {
 	Recovery time.Duration
 	// Stop bounds how long an actor stands still in an outage that must not stop it.
 	Stop time.Duration
+	// Lag bounds the age of a bursty actor's newest cut, on its follower or in the store.
+	Lag time.Duration
 }
 
 // Promised are the limits that Stet promises.
-var Promised = Limits{Pause: 100 * time.Millisecond, Recovery: time.Minute, Stop: time.Second}
+var Promised = Limits{Pause: 100 * time.Millisecond, Recovery: time.Minute, Stop: time.Second, Lag: 15 * time.Second}
 
 // A Violation is one broken promise.
 type Violation struct {
@@ -115,6 +117,8 @@ type trial struct {
 	h      *history.History
 	limits Limits
 	storms []storm
+	// allFaults has the harmless ones too.
+	allFaults []history.Fault
 	// skewed says that some wall clock was put wrong.
 	skewed bool
 }
@@ -142,8 +146,9 @@ type life struct {
 // Judge returns the verdict on a history.
 func Judge(h *history.History, limits Limits) *Verdict {
 	skewed := slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == history.Clock })
+	all := h.Faults
 	h = withoutHarmless(h)
-	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}, Cases: map[string]int{}}, h: h, limits: limits, storms: stormsOf(h), skewed: skewed}
+	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}, Cases: map[string]int{}}, h: h, limits: limits, storms: stormsOf(h), allFaults: all, skewed: skewed}
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
 		t.apply(
@@ -153,6 +158,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
 			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow, s.blanksHaveCauses, s.lossesAreDated,
+			s.noneIsHeardEarly, s.firstSendsWait, s.confirmedWorkSurvives, s.followersCutsStand, s.cutsGoOn,
 		)
 	}
 	for _, list := range [][]time.Duration{t.Pauses, t.OwnPauses, t.Stops, t.Recoveries} {

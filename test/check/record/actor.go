@@ -80,6 +80,8 @@ type actor struct {
 	requests uint64
 	// wanted cuts a sleeper's rest short.
 	wanted chan struct{}
+	// heard asks for a read of the head.
+	heard chan struct{}
 	// said is the last word of inspect, and listed the entries in Commits. Both are guarded by r.mu.
 	said   string
 	listed map[history.Commit]bool
@@ -88,12 +90,15 @@ type actor struct {
 func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn) error {
 	for i, kind := range append(make([]history.Kind, load.Actors), load.Special...) {
 		a := &actor{
-			Actor: &history.Actor{Kind: kind, Instances: map[uint64]history.Instance{}},
+			Actor: &history.Actor{Kind: kind, Bursty: load.Bursty && kind.MayBurst(), Instances: map[uint64]history.Instance{}},
 			r:     r, name: fmt.Sprintf("%s-%d", r.prefix, i), temper: mix[i%len(mix)],
-			wanted: make(chan struct{}, 1), listed: map[history.Commit]bool{},
+			wanted: make(chan struct{}, 1), heard: make(chan struct{}, 1), listed: map[history.Commit]bool{},
 		}
 		if kind != history.Plain {
 			a.name, a.temper = fmt.Sprint(a.name, "-", kind), tempers[kind]
+		}
+		if a.Bursty {
+			a.temper = typical
 		}
 		if kind == history.Tenant {
 			a.name = r.prefix + "/" + a.name
@@ -146,6 +151,10 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	case history.Imaged:
 		spec.Image, spec.Args = a.r.image, []string{a.name}
 	}
+	if a.Bursty {
+		spec.Env = append(spec.Env, "BURSTY=1")
+		spec.Args[2] = fmt.Sprintf(`cc -O2 -pthread -o tells witness/tells.c && (./tells %d $7 $8 &) && %s`, slices.Index(a.r.actors, a), spec.Args[2])
+	}
 	for _, n := range []int{t.pages, t.pagesPerTurn, t.turnMs, t.tickMs, t.askMs} {
 		spec.Args = append(spec.Args, fmt.Sprint(n))
 	}
@@ -163,9 +172,17 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 
 // clients returns the loops that use the nth actor until their context ends.
 func (a *actor) clients(n int) []func(context.Context) {
+	if a.Bursty { // Frequent checkpoints and moves would leave its follower nothing to hold.
+		return append(a.clientsOfKind(n, 15), a.listeners()...)
+	}
+	return a.clientsOfKind(n, 1)
+}
+
+// clientsOfKind stretches the rests between checkpoints, and between moves, by a factor.
+func (a *actor) clientsOfKind(n int, stretch time.Duration) []func(context.Context) {
 	every := a.r.every
 	write, read := every(100*time.Millisecond, a.write), every(time.Second, a.readHead)
-	save := every(time.Duration(1+n%3)*time.Second, a.save)
+	save := every(stretch*time.Duration(1+n%3)*time.Second, a.save)
 	switch a.Kind {
 	case history.DurableReplies, history.SelfSaving, history.Hot:
 		return loops(write, read)
@@ -180,7 +197,7 @@ func (a *actor) clients(n int) []func(context.Context) {
 	case history.Resting:
 		return loops(a.sometimes(600*time.Millisecond), read)
 	case history.Streaming: // It is moved so often that some connections see two moves.
-		return loops(write, read, save, every(20*time.Millisecond, a.stream), every(3*time.Second, func(ctx context.Context) { a.r.Move(ctx, n, "") }))
+		return loops(write, read, save, every(20*time.Millisecond, a.stream), every(stretch*3*time.Second, func(ctx context.Context) { a.r.Move(ctx, n, "") }))
 	case history.DurableStreams:
 		return loops(write, read, every(20*time.Millisecond, a.stream))
 	case history.Imaged:
@@ -308,13 +325,20 @@ func (r *Recorder) inspect(ctx context.Context) {
 				if v.CheckpointAge != nil && v.Generation != 0 {
 					age = new(v.CheckpointAge.AsDuration())
 				}
+				var followerAge *time.Duration
+				if v.FollowerAge != nil {
+					followerAge = new(v.FollowerAge.AsDuration())
+				}
+				if v.Usage != nil && v.RestoredFrom != 0 {
+					a.hear(history.Word{Channel: history.ByInspect, Epoch: v.Epoch, Generation: v.RestoredFrom})
+				}
 				var loss *history.Loss
 				if l := v.LastLoss; l != nil {
 					loss = &history.Loss{Node: l.Node, Generation: l.Generation, Cut: l.CutTime.AsTime()}
 				}
 				a.Views = append(a.Views, history.View{
 					Span: s, State: v.State, Epoch: v.Epoch, Generation: v.Generation, RestoredFrom: v.RestoredFrom,
-					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(), Age: age, Loss: loss,
+					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(), Age: age, FollowerAge: followerAge, Loss: loss,
 				})
 			}
 		}

@@ -26,6 +26,7 @@ func (r *Recorder) listen(ctx context.Context, conn net.PacketConn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
 	for buf := make([]byte, 256); ctx.Err() == nil; {
 		n, from, _ := conn.ReadFrom(buf) // A failed read has no bytes to scan.
+		r.Hear(history.ByDatagram, buf[:n])
 		var name string
 		var beat history.Beat
 		if _, err := fmt.Sscan(string(buf[:n]), &name, &beat.After, &beat.Epoch); err != nil {

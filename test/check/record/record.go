@@ -40,6 +40,8 @@ type Target struct {
 	Outside net.PacketConn
 	// Calls is where they connect. It has the same address, and Run closes it.
 	Calls net.Listener
+	// Names, if not nil, has the actors' name server pass each name that it is asked for to a function.
+	Names func(func(name string))
 }
 
 // A Load says what to run.
@@ -52,6 +54,8 @@ type Load struct {
 	Seed uint64
 	// Errands runs one errand after another meanwhile. They need a gateway without TLS.
 	Errands bool
+	// Bursty makes all actors bursty that can be. That needs an outside service.
+	Bursty bool
 	// Mixed says that nodes of the previous release take part.
 	Mixed bool
 }
@@ -127,7 +131,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	clients, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for i, a := range r.actors {
-		for _, loop := range a.clients(i) {
+		for _, loop := range append(a.clients(i), a.readHeadAfterWords) {
 			running.Go(func() { loop(clients) })
 		}
 	}
@@ -145,6 +149,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 		if !load.Mixed {
 			running.Go(func() { r.rereadFeed(clients) })
 		}
+	}
+	if target.Names != nil {
+		target.Names(func(name string) { r.Hear(history.ByLookUp, []byte(name)) })
 	}
 	if target.Outside != nil {
 		running.Go(func() { r.listen(clients, target.Outside) })

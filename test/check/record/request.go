@@ -51,7 +51,7 @@ func (r *Recorder) send(ctx context.Context, method, url string) (got answer, er
 // write sends the next request.
 func (a *actor) write(ctx context.Context) {
 	timeout := requestTimeout
-	if a.Kind == history.Sleeper {
+	if a.Kind == history.Sleeper || a.Bursty && a.Kind.RepliesDurably() { // Its reply waits for a wake-up, or for a burst to be stored.
 		timeout = callTimeout
 	}
 	limited, cancel := context.WithTimeout(ctx, timeout)
@@ -74,6 +74,9 @@ func (a *actor) write(ctx context.Context) {
 		for _, in := range got.Lineage {
 			if _, known := a.Instances[in.Epoch]; !known {
 				a.Instances[in.Epoch] = in
+			}
+			if in.Epoch == got.Epoch {
+				a.hear(history.Word{Channel: history.ByAnswer, Epoch: in.Epoch, Generation: in.Generation})
 			}
 		}
 		if claimed = got.Claim != nil && got.Claim.Generation > last(a.Claims).Generation; claimed {

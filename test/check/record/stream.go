@@ -70,6 +70,9 @@ func (r *Recorder) answerCall(ctx context.Context, conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(callTimeout)) // The read shows any failure.
 	if kind, err := first.Peek(1); err != nil {
 		tunnel.Abort(conn)
+	} else if kind[0] == 't' { // A word. Each line begins with an actor's name, and so with "check".
+		word, _ := first.ReadBytes('\n') // A part of one is none.
+		r.Hear(history.ByConnection, word)
 	} else if kind[0] == handshake {
 		r.answerTurns(ctx, tunnel.WithBuffered(conn, first), start)
 	} else {

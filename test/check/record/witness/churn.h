@@ -1,8 +1,9 @@
-// A hot witness keeps rewriting CHURN pages that do not compress, and the first eighth of them in a file too.
-enum { CHURN = 16384, CHURN_PER_TURN = 256 };
+// A hot witness keeps rewriting pages that do not compress, and the first eighth of them in a file too.
+// A bursty one has fewer, and does so in bursts of up to LONGEST_BURST_US, with rests of as much between them.
+enum { CHURN = 16384, BURSTY_CHURN = 6144, CHURN_PER_TURN = 256, LONGEST_BURST_US = 16000000 };
 
 static unsigned long (*churn)[WORDS];
-static long churn_turn[CHURN];
+static long churn_pages, churn_turn[CHURN];
 static int churn_file;
 
 static void fill_churn(unsigned long *page, long place) {
@@ -12,21 +13,32 @@ static void fill_churn(unsigned long *page, long place) {
 
 static void write_churn(long i) {
   churn_turn[i] = turn, fill_churn(churn[i], i);
-  if (i < CHURN / 8) expect(pwrite(churn_file, churn[i], PAGE, i * PAGE), PAGE, "a write");
+  if (i < churn_pages / 8) expect(pwrite(churn_file, churn[i], PAGE, i * PAGE), PAGE, "a write");
 }
 
-static void start_churn(void) {
-  churn = malloc((size_t)CHURN * PAGE), churn_file = (int)must(open("churn", O_RDWR | O_CREAT, 0600), "churn");
-  for (long i = 0; i < CHURN; i++) write_churn(i);
+static void start_churn(long count) {
+  churn_pages = count, churn = malloc((size_t)count * PAGE), churn_file = (int)must(open("churn", O_RDWR | O_CREAT, 0600), "churn");
+  srandom(salt);
+  for (long i = 0; i < count; i++) write_churn(i);
 }
 
-static void turn_churn(void) {
+static void check_churn(long i) {
   unsigned long want[WORDS], block[WORDS];
-  for (long n = 0; n < CHURN_PER_TURN; n++) {
-    long i = random() % CHURN;
-    fill_churn(want, i);
-    expect(memcmp(churn[i], want, PAGE) != 0, 0, "the damage in a page that churns");
-    if (i < CHURN / 8) expect(pread(churn_file, block, PAGE, i * PAGE) != PAGE || memcmp(block, want, PAGE) != 0, 0, "the damage in a block that churns");
-    write_churn(i);
+  fill_churn(want, i);
+  expect(memcmp(churn[i], want, PAGE) != 0, 0, "the damage in a page that churns");
+  if (i < churn_pages / 8) expect(pread(churn_file, block, PAGE, i * PAGE) != PAGE || memcmp(block, want, PAGE) != 0, 0, "the damage in a block that churns");
+}
+
+static int bursts(long now) {
+  static long until, bursting;
+  if (now >= until) bursting = !bursting, until = now + random() % LONGEST_BURST_US;
+  return bursting;
+}
+
+static void turn_churn(long now) {
+  if (churn_pages == BURSTY_CHURN && !bursts(now)) return;
+  for (long n = 0; n < CHURN_PER_TURN * churn_pages / CHURN; n++) {
+    long i = random() % churn_pages;
+    check_churn(i), write_churn(i);
   }
 }

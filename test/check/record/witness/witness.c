@@ -8,7 +8,7 @@
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 // With a TURN_MS of 0 it has no timer, and takes a turn for each request.
 // CRAMPED in its environment has it live at its limits, HUGE gives a large heap files to match, and CONSTANT names a file of its image.
-// THREADED adds threads that count their naps, HOLDING all that is in held.h, and HOT all in churn.h. It prints the count of each request,
+// THREADED adds threads that count their naps, HOLDING all that is in held.h, and HOT or BURSTY all in churn.h. It prints the count of each request,
 // unless TICK_MS is 0: output alone would show that a resting one has changed.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -124,7 +124,7 @@ static void take_turn(long rate) {
   expect(pwrite(counter, &turn, sizeof turn, 0), sizeof turn, "a write");
   expect(rename(from, to) ? errno : 0, 0, "the error of a rename");
   if (channel_count) turn_held();
-  if (churn) turn_churn();
+  if (churn) turn_churn(now_us());
   expect(write(to_child[1], "", 1), 1, "a write to the child");
   for (long n = 0; n < rate; n++) {
     long i = random() % (pages > SMALL ? BUSY : pages);
@@ -177,6 +177,7 @@ static void notice(void) {
   must(fstat(journal, &s), "journal");
   expect(s.st_size, writes, "the count of requests in a file");
   check_filler();
+  for (long i = 0; churn_pages == BURSTY_CHURN && i < churn_pages; i++) check_churn(i);
   if (getenv("CONSTANT")) check_constant(getenv("CONSTANT"));
   unchecked = pages + blocks;
   if (pages <= SMALL) check_more(unchecked);
@@ -291,7 +292,7 @@ static void prepare(void) {
   shared = map(PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1);
   must(pipe(to_child) | pipe(from_child), "pipe");
   if (!must(fork(), "fork")) child();
-  if (getenv("HOT")) start_churn();
+  if (getenv("HOT") || getenv("BURSTY")) start_churn(getenv("HOT") ? CHURN : BURSTY_CHURN);
   heap = map(pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
   page_turn = calloc(pages, sizeof *page_turn), block_turn = calloc(blocks, sizeof *block_turn);
   data = must(open("data", O_RDWR | O_CREAT, 0600), "data");
