@@ -24,8 +24,6 @@ type Cache struct {
 	mu sync.Mutex
 	// offer is the newest provisional cut of which it has every pack, or nil.
 	offer *Offer
-	// early takes its place once the commit that is under way has landed. It may be nil.
-	early *Offer
 	// followed is the manifest of the last generation that Follow has copied, or for a hot actor set out to copy, and ring is as its head had it.
 	followed format.Ref
 	ring     *keyring.Ring
@@ -91,7 +89,7 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	if err != nil || h.Latest().Generation == 0 {
 		return 0, 0, err
 	}
-	if s.After(h).Generation == 0 && ctx.Err() == nil {
+	if !cut.Follows(h) && ctx.Err() == nil {
 		s.forget(cut)
 	}
 	if s.Receiving() { // A hot actor cannot wait for a copy that is slow, or does not fit.

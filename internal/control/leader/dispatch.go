@@ -199,7 +199,7 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 	}
 	return &placement.Head{
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
-		Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
+		LastHeard: h.LastHeard().Node, Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
 		Idle: h.Idle(wallclock.Now()), Hot: h.Hot(wallclock.Now()), Afresh: h.Latest().Afresh, Trial: h.Trial != nil, ExitCode: h.ExitCode, Unsent: h.Unsent,
 	}, err
 }

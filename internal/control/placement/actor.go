@@ -99,6 +99,8 @@ type Head struct {
 	Owner lease.Owner
 	// LastOwner is whom a tombstone has taken it from.
 	LastOwner lease.Owner
+	// LastHeard, unless it is empty, is the worker of whose instance a follower's cut may still be committed.
+	LastHeard string
 	// Due says that a suspended head only waits for a worker.
 	Due   bool
 	Rest  spec.Rest

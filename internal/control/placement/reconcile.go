@@ -214,7 +214,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	s.hold(a, nil)
 	unrun := t != nil && t.spent[a.ID].Epoch == h.Epoch && t.spent[a.ID].Unrun
 	switch {
-	case t != nil && s.wantsRest(a) && s.failovers.salvage(a, h, nil):
+	case s.wantsRest(a) && s.failovers.salvage(a, h, nil):
 	case t != nil && s.wantsRest(a):
 		if !unrun {
 			a.lastError = "its instance on " + t.node.Name + " was lost"

@@ -72,7 +72,7 @@ func (fo *failovers) canCommit(n *node) bool {
 // Precondition: the head's owner no longer runs the actor.
 func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 	n := fo.cutHolder(a)
-	if n == nil || h.Owner.Node == "" || h.Owner.Node == n.Name {
+	if n == nil || h.LastHeard == "" || h.LastHeard == n.Name {
 		return false
 	}
 	a.failover.cutWait.roundBegan = fo.s.now
@@ -102,13 +102,19 @@ type cutWait struct {
 	roundBegan, charged time.Duration
 	// refusals counts the Salvages that were answered as stale.
 	refusals int
+	// salvaged says that the holder has committed its cut, or has given it up.
+	salvaged bool
 }
 
-func (w *cutWait) over() bool { return w.charged >= cutPatience || w.refusals >= cutRefusals }
+func (w *cutWait) over() bool {
+	return w.salvaged || w.charged >= cutPatience || w.refusals >= cutRefusals
+}
 
 // take notes the outcome of one of the actor's commands.
 func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {
 	switch {
+	case c.Kind == Salvage && outcome == Done:
+		w.salvaged = true
 	case c.Kind == Salvage && outcome == Stale:
 		w.refusals++
 	case c.Kind == Read:

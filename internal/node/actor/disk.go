@@ -26,7 +26,9 @@ func (in *parts) shareDiskAs(a capacity.Actor) {
 	a.Short = func(reason string) { in.event("disk", "%s", reason) }
 	in.stage.ShareDisk(in.host.ledger.Volumes)
 	in.share.Store(in.host.ledger.Join(in.ctx, a))
-	in.warmCopy.Started()
+	if in.twin == nil { // Otherwise the copy has pages that the store lacks, until the instance is heard.
+		in.warmCopy.Started()
+	}
 }
 
 func (in *parts) diskRoom() int64 {

@@ -81,6 +81,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
+	if plan.Uncommitted {
+		in.twin = saved.AwaitCommit()
+	}
 	in.record.Files = saved.Manifest.Footprint.Files
 	in.warmCopy.TopUp(ctx, saved)
 	if err := helpers.Await(); err != nil {

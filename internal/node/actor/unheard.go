@@ -95,6 +95,8 @@ func (in *Instance) Hear(ctx context.Context, head heads.Head, connect func()) e
 	s.stop()
 	s.watch.Wait()
 	in.record.Manifest = latest.Manifest // The next worker has no other.
+	in.twin.Committed(latest.Manifest)
+	in.warmCopy.Started()
 	if err := errors.Join(in.Err(), in.resize(head.Spec)); err != nil {
 		return err
 	}

@@ -3,9 +3,9 @@ package life
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -14,38 +14,54 @@ import (
 // Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
-// uploadRetries is for an outage that ends before the next read can meet it. A cut that is damaged fails each of them at once.
-const uploadRetries = 3
+// uploadRefusals is how often an upload may find the cut damaged or the store full, before that is believed.
+const uploadRefusals = 4
 
-// An adoption is a Start in which the worker commits the provisional cut that it has as the actor's follower.
+// An adoption is a Start or a Salvage in which the worker commits the provisional cut that it has as the actor's follower.
+// See journal/takeover-unheard.md.
 //
-// Beside the rebuild of that cut, it claims the head and uploads the cut. It commits even if the rebuild has failed, as that may work next time or elsewhere. If it cannot,
-// the actor runs from the head's generation, but only when no swap for the cut can land any more.
+// It has two lanes. The steps on the store run aside: they claim the head, upload the cut and commit it, or at the deadline use up its
+// number. The steps on the instance rebuild the cut and run it unheard. Nothing that befalls the instance stops the commit.
+// The instance is heard only once the head has its cut. Otherwise it is discarded, and the head's generation runs.
+//
+// Until its commit the head says that this epoch has not run. So an adoption that is cut short leaves the cut for the next.
 type adoption struct {
 	*life
 	cut heads.Provisional
-	// salvages says that it is for a Salvage, and so rebuilds nothing.
+	// salvages says that it is for a Salvage, and so runs nothing.
 	salvages bool
 	// until is when it stops trying.
-	until time.Duration
-	// retries counts the uploads that were repeated although no read had failed.
-	retries int
-	// rebuilt is the result of the Rebuild. Next, unless it is nil, waits for that.
-	rebuilt Result
-	next    func()
+	until    time.Duration
+	refusals int
+	// claimed is zero until the head is the worker's. Stored is the cut as its upload has left it.
+	claimed heads.Head
+	stored  heads.Provisional
+	// settled is nil until the commit has landed, or cannot land any more. It is then the head.
+	settled *heads.Head
+	// spoiled says that the instance is of no use. After a rehearsal another is made, and after a failure none until the head is settled.
+	spoiled, failed bool
 }
 
 // successorOf returns the generation that a worker which claims head would run, given its provisional cut.
 func successorOf(head heads.Head, cut heads.Provisional) heads.Kept {
-	if cut.Follows(head) {
+	if cut = cut.On(head); cut.Exists() {
 		return cut.Kept
 	}
 	return head.Latest()
 }
 
-func (l *life) newAdoption(seen heads.Head, cut heads.Provisional) *adoption {
+// adopt begins the adoption of a cut that follows seen. The head is claimed first, unless it is the worker's already.
+func (l *life) adopt(o *Order, seen heads.Head, cut heads.Provisional) {
 	gain := cut.CutAt.Sub(seen.Latest().CutAt)
-	return &adoption{life: l, cut: cut, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
+	a := &adoption{life: l, cut: cut.On(seen), salvages: o.Kind == Salvage, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
+	l.adoption = a
+	if seen.Owner == l.node.self && seen.Epoch > l.spent {
+		a.begin(seen)
+		return
+	}
+	claim := l.claimOf(o, seen)
+	claim.Unheard = true
+	a.claim(claim)
 }
 
 // salvage carries out a Salvage. A cordon does not bar it, as the actor does not come to run here.
@@ -64,9 +80,7 @@ func (l *life) salvage(o *Order) {
 			l.finish(cmp.Or(r.Err, ErrStale))
 			return
 		}
-		a := l.newAdoption(r.Head, r.Provisional)
-		a.salvages = true
-		a.claim(l.claimOf(o, r.Head))
+		l.adopt(o, r.Head, r.Provisional)
 	})
 }
 
@@ -80,72 +94,39 @@ func (l *life) overtake() {
 		return
 	}
 	l.node.reply(Reply{Order: l.order})
-	l.order, l.queue, l.expiry = o, nil, l.node.now+secondChance
-	a := l.newAdoption(seen, l.provisional)
-	l.step.then = a.joinRebuild
-	a.claim(l.claimOf(o, seen))
+	l.order, l.queue = o, nil
+	l.adopt(o, seen, l.provisional)
+	l.step.then = l.adoption.rebuilt
 }
 
-// take begins a step on the store, beside the Rebuild if that is under way.
-func (a *adoption) take(s Step, then func(Result)) {
-	rebuild := a.step
-	if a.do(s, then); rebuild != nil && a.step != rebuild {
-		a.aside, a.step = a.step, rebuild
-	}
-}
-
-// afterRebuild calls next once no Rebuild is under way.
-func (a *adoption) afterRebuild(next func()) {
-	if a.next = next; a.step == nil {
-		next()
-	}
-}
-
-// joinRebuild makes the step that has run beside the Rebuild the one under way.
-func (a *adoption) joinRebuild(r Result) {
-	if a.rebuilt = r; r.Err == nil {
-		a.become(Frozen)
-	}
-	switch a.step, a.aside = a.aside, nil; {
-	case a.step != nil && a.step.Kind == Upload && a.cause != nil:
-		a.node.ready.Canceled = append(a.node.ready.Canceled, a.step)
-	case a.step == nil && a.cause == nil:
-		a.next()
-	}
-}
-
-// claim does not leave a swap that is in doubt to the next Start, which could not know what that had replaced.
+// claim does not leave a swap that is in doubt to the next Start, which may be long in coming.
 func (a *adoption) claim(s Step) {
-	a.take(s, func(r Result) {
+	a.doAside(s, func(r Result) {
 		if r.Err == nil {
-			a.upload(r.Head)
-		} else {
-			a.resolveClaim(s, r.Err)
+			a.begin(r.Head)
+			return
 		}
-	})
-}
-
-func (a *adoption) resolveClaim(s Step, failure error) {
-	a.readAfterOutage(s.Owner, a.node.now, func(r Result, _ bool) {
-		switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
-		case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Awaited(r.Head):
-			a.upload(r.Head)
-		case patient && r.Head.StandsAs(s.Head.Token):
-			a.claim(s)
-		default:
-			a.afterRebuild(func() {
-				a.discard(func() { a.finish(failure) })
-			})
-		}
+		failure := r.Err
+		a.readAfterOutage(s.Owner, a.node.now, func(r Result) {
+			switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
+			case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Follows(r.Head):
+				a.begin(r.Head)
+			case patient && r.Head.StandsAs(s.Head.Token):
+				a.claim(s)
+			default:
+				a.ended = func() { a.finish(failure) }
+				a.interrupt(ErrUnused)
+			}
+		})
 	})
 }
 
 // readAfterOutage reads the head after a step that began at the time since has failed. It reads until the store answers or the
-// owner's lease lapses. Outage says that a read has failed. The store's return then moves the deadline by all the time since.
-func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then func(r Result, outage bool)) {
+// owner's lease lapses. If a read has failed, the store's return moves the deadline by all the time since.
+func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then func(Result)) {
 	var read func(outage bool)
 	read = func(outage bool) {
-		a.take(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
+		a.doAside(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
 			if r.Err != nil && a.node.grants(owner.Lease) {
 				read(true)
 				return
@@ -153,97 +134,145 @@ func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then 
 			if outage && r.Err == nil {
 				a.until += a.node.now - since
 			}
-			then(r, outage)
+			then(r)
 		})
 	}
 	read(false)
 }
 
-func (a *adoption) upload(claimed heads.Head) {
-	a.plan.Epoch = claimed.Epoch
+// begin starts both lanes, on a head that names the worker.
+func (a *adoption) begin(claimed heads.Head) {
+	a.claimed, a.plan.Epoch = claimed, claimed.Epoch
 	a.own(claimed)
-	if a.state == Starting && !a.salvages {
-		a.plan = Plan{Head: claimed, Epoch: claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true}
-		a.become(Restoring)
-		a.do(Step{Kind: Rebuild, Plan: a.plan}, a.joinRebuild)
-	}
-	a.store(claimed)
+	a.upload()
 }
 
-// store uploads the cut, and does so again if an outage may have made that fail.
-func (a *adoption) store(claimed heads.Head) {
+func (a *adoption) upload() {
 	began := a.node.now
-	a.take(Step{Kind: Upload, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
-		a.afterRebuild(func() {
-			if r.Provisional.Generation > 0 {
-				a.cut = r.Provisional
-			}
-			if r.Err == nil {
-				a.settle(Step{Kind: Adopt})
-				return
-			}
-			a.readAfterOutage(a.owner, began, func(r Result, outage bool) {
-				switch {
-				case r.Err == nil && !r.Head.HeldBy(a.owner, claimed.Epoch):
-					a.fail(heads.ErrFenced)
-				case r.Err == nil && (outage || a.node.now < a.until && a.retries < uploadRetries):
-					if !outage {
-						a.retries++
-					}
-					a.store(claimed)
-				default:
-					a.runFrom(claimed)
-				}
-			})
-		})
+	a.doAside(Step{Kind: Upload, Head: a.claimed, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
+		if r.Err == nil {
+			a.stored = r.Provisional
+			a.commit()
+			return
+		}
+		if heads.IsDamage(r.Err) || errors.Is(r.Err, blob.ErrFull) {
+			a.refusals++
+		}
+		a.retry(began, a.upload)
 	})
 }
 
-// settle takes an Adopt or a Forgo. If neither gets an answer, the instance ends and the head is given up, by a swap that rules both out.
-func (a *adoption) settle(s Step) {
-	s.Owner, s.Epoch, s.Cut = a.owner, a.head.Epoch, a.cut
-	began := a.node.now
-	a.do(s, func(r Result) {
+// retry repeats a step that began at that time and has failed, unless the deadline has come. A worker that has lost both the
+// store and its lease decides nothing: it gives the head up, by a swap that also rules the commit out.
+func (a *adoption) retry(began time.Duration, step func()) {
+	a.readAfterOutage(a.owner, began, func(r Result) {
 		switch {
-		case r.Err == nil:
-			a.runFrom(r.Head)
-		case errors.Is(r.Err, heads.ErrFenced) || s.Kind == Forgo:
+		case r.Err != nil:
 			a.fail(r.Err)
+		case !r.Head.HeldBy(a.owner, a.claimed.Epoch):
+			a.fail(heads.ErrFenced)
+		case a.node.now < a.until && a.refusals < uploadRefusals:
+			step()
 		default:
-			a.readAfterOutage(a.owner, began, func(r Result, outage bool) {
-				if a.node.now < a.until || outage && r.Err == nil {
-					a.settle(Step{Kind: Adopt})
-				} else {
-					a.settle(Step{Kind: Forgo})
-				}
-			})
+			a.forgo()
 		}
 	})
 }
 
-// runFrom runs the newest generation of head. Precondition: no Adopt can still land.
-func (a *adoption) runFrom(head heads.Head) {
-	if a.salvages {
-		a.discard(func() { a.release(a.finish) })
-		return
-	}
-	if a.state != Frozen || a.plan.is(head.Epoch, head.Latest()) && !a.rebuilt.Rehearsal {
-		a.launch(head, Plan{Why: Recovery})
-		return
-	}
-	a.discard(func() {
-		if slices.ContainsFunc(a.queue, func(o *Order) bool { return o.Kind == Kill || o.Kind == Evict }) {
-			a.finish(ErrKilled)
+func (a *adoption) commit() {
+	began := a.node.now
+	a.doAside(Step{Kind: Adopt, Owner: a.owner, Epoch: a.claimed.Epoch, Cut: a.stored}, func(r Result) {
+		if r.Err == nil {
+			a.settled = &r.Head
 		} else {
-			a.launch(head, Plan{Why: Recovery})
+			a.retry(began, a.commit)
 		}
 	})
 }
 
-// discard removes the copy, and goes on with then, unless the instance must end anyway.
-func (a *adoption) discard(then func()) {
-	if a.cause == nil {
-		a.ended = then
-		a.interrupt(ErrUnused)
+// forgo uses up the cut's number. If that gets no answer, the instance ends and the head is given up.
+func (a *adoption) forgo() {
+	a.doAside(Step{Kind: Forgo, Owner: a.owner, Epoch: a.claimed.Epoch, Cut: a.cut}, func(r Result) {
+		if r.Err == nil {
+			a.settled = &r.Head
+		} else {
+			a.fail(r.Err)
+		}
+	})
+}
+
+// committed reports whether the head is known to have the cut.
+func (a *adoption) committed() bool { return a.settled != nil && a.settled.Has(a.stored.Kept) }
+
+// proceed begins the next step on the instance, and reports whether there was one.
+func (a *adoption) proceed() bool {
+	built := a.state == Frozen || a.state == Unheard
+	switch {
+	case !a.claimed.Owned():
+		return false
+	case built && (a.spoiled || a.settled != nil && !a.committed()):
+		a.discard()
+	case a.state == Frozen:
+		a.thawUnheard()
+	case a.state == Unheard && a.committed():
+		a.hear()
+	case !built && a.settled != nil:
+		a.runFrom(*a.settled)
+	case !built && !a.salvages && !a.failed:
+		a.plan = Plan{Head: a.claimed, Epoch: a.claimed.Epoch, From: a.cut.Kept, Why: Recovery, Final: true, Uncommitted: true}
+		a.become(Restoring)
+		a.do(Step{Kind: Rebuild, Plan: a.plan}, a.rebuilt)
+	default:
+		return false
 	}
+	return true
+}
+
+func (a *adoption) rebuilt(r Result) {
+	if r.Err != nil {
+		a.failed = true
+		a.become(Starting)
+		return
+	}
+	a.spoiled = a.spoiled || r.Rehearsal
+	a.become(Frozen)
+}
+
+// spoil notes that the instance has failed.
+func (a *adoption) spoil() { a.spoiled, a.failed = true, true }
+
+func (a *adoption) thawUnheard() {
+	a.do(Step{Kind: Thaw, Unheard: true, Head: a.claimed, Cut: a.cut}, func(r Result) {
+		if r.Err != nil {
+			a.spoil()
+			return
+		}
+		a.become(Unheard)
+		a.leavePlace() // The next rebuild need not wait for this upload.
+	})
+}
+
+func (a *adoption) hear() {
+	a.adoption = nil
+	a.own(*a.settled)
+	a.letRun(Hear, func() { a.finish(nil) })
+}
+
+// discard removes an instance that nobody has heard, and keeps the head.
+func (a *adoption) discard() {
+	a.do(Step{Kind: End, Cause: ErrUnused}, func(Result) {
+		a.spoiled, a.exit = false, nil
+		a.become(Starting)
+	})
+}
+
+// runFrom ends an adoption that has no instance. Precondition: no Adopt can still land.
+func (a *adoption) runFrom(head heads.Head) {
+	a.adoption = nil
+	if a.salvages {
+		a.ended = func() { a.release(a.finish) }
+		a.interrupt(ErrUnused)
+		return
+	}
+	a.launch(head, Plan{Why: Recovery})
 }

@@ -57,7 +57,7 @@ func (n *Node) arriving() (all []Epoch) {
 	for id, l := range n.actors {
 		offer, offered := epochs[id]
 		switch built := l.state == Restoring || l.state.thawed() && l.owner != n.self; {
-		case l.state == Starting || l.state == Frozen && l.order != nil || built && offered && offer != l.plan.Epoch:
+		case l.state == Starting || l.state == Unheard || l.state == Frozen && l.order != nil || built && offered && offer != l.plan.Epoch:
 			epochs[id] = 0
 		case built && (l.cause == nil || l.state.thawed()): // Its step may hang for ever, and must hold up no drain once the head has moved on.
 			epochs[id] = l.plan.Epoch

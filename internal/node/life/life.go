@@ -24,6 +24,8 @@ const (
 	Restoring
 	// Frozen is whole, has never run, and waits for the head.
 	Frozen
+	// Unheard has the head, and runs from a cut that is not committed yet. Nothing of it reaches anyone.
+	Unheard
 	// Running has the head, under the open lease.
 	Running
 	// Fenced has a head that names an earlier lease. It runs until that ends or for as long as it is kept, and takes no orders.
@@ -38,10 +40,10 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"gone", "starting", "restoring", "frozen", "running", "fenced", "handing over", "suspending", "exiting", "ending"}[s]
+	return [...]string{"gone", "starting", "restoring", "frozen", "unheard", "running", "fenced", "handing over", "suspending", "exiting", "ending"}[s]
 }
 
-// thawed reports whether an instance in this state has run, and is still the actor.
+// thawed reports whether an instance in this state has run where it can be heard, and is still the actor.
 func (s State) thawed() bool { return s >= Running && s < Ending }
 
 // A life is all that a worker has to do with one actor.
@@ -55,8 +57,9 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
-	// aside, unless it is nil, is a step of an adoption that runs beside its Rebuild.
-	aside *Step
+	// adoption is nil unless the order is one. Aside is then its step on the store, which runs beside those on the instance.
+	adoption *adoption
+	aside    *Step
 	// place, unless it is nil, is where it holds a place for a cold restore, and tenant for whom it holds or awaits that.
 	place  *places
 	tenant string
@@ -65,7 +68,7 @@ type life struct {
 	// ahead is the last epoch to have ended here of which a follower may have a cut. Its head is left for that one to claim.
 	// Told is the last such epoch for which a Start has been refused.
 	ahead, told uint64
-	// ran is the last epoch that may have run here. It is kept for as long as its head may name this worker.
+	// ran is the last epoch that may have been heard here. It is kept for as long as its head may name this worker.
 	ran     uint64
 	retryAt time.Duration
 	// reserved is the memory that is kept for its rebuild.
@@ -123,11 +126,21 @@ func (l *life) do(s Step, then func(Result)) {
 	}
 }
 
+// doAside is do for an adoption's step on the store.
+func (l *life) doAside(s Step, then func(Result)) {
+	if l.cause == nil {
+		s.ID, s.then = l.id, then
+		l.aside = &s
+		l.node.ready.Steps = append(l.node.ready.Steps, &s)
+	}
+}
+
 // interrupt has the instance ended as soon as its step is over.
 func (l *life) interrupt(cause error) {
 	if l.cause != nil {
 		return
 	}
+	l.adoption = nil
 	if l.aside != nil { // Nothing waits for it.
 		l.aside, l.node.ready.Canceled = nil, append(l.node.ready.Canceled, l.aside)
 	}
@@ -160,6 +173,8 @@ func (l *life) decide() bool {
 	switch {
 	case l.cause != nil:
 		l.end()
+	case l.adoption != nil:
+		return l.adoption.proceed()
 	case l.state == Running && l.owner != n.self:
 		l.fence()
 	case l.state == Fenced && n.self.Lease != "" && due:
@@ -225,12 +240,15 @@ func (l *life) own(head heads.Head) {
 }
 
 // thaw lets the instance run, and then calls then. If it cannot, the instance ends.
-func (l *life) thaw(then func()) {
+func (l *life) thaw(then func()) { l.letRun(Thaw, then) }
+
+// letRun is thaw by a Thaw or a Hear.
+func (l *life) letRun(kind StepKind, then func()) {
 	ran := l.ran
 	if l.cause == nil {
 		l.ran = l.plan.Epoch
 	}
-	l.do(Step{Kind: Thaw, Head: l.head}, func(r Result) {
+	l.do(Step{Kind: kind, Head: l.head}, func(r Result) {
 		if r.Unrun {
 			l.ran = ran
 		}

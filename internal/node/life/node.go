@@ -1,13 +1,14 @@
 // Package life decides what a worker does with each of its actors, as a state machine without I/O.
 //
 // An instance comes about in one way: it is rebuilt frozen, its head is swapped, and it is
-// thawed. A move's target and a failover's successor only rebuild early. It leaves in one way too:
+// thawed. A move's target and a failover's successor only rebuild early, and a follower runs it unheard until
+// its cut is committed. It leaves in one way too:
 // it is stopped and cut, the target rebuilds that cut, and one swap commits it and names the target.
 // Until that swap is sent, any failure thaws the source. Once it is sent, the source never runs
 // again, unless a later worker process first makes a swap of its own that rules it out.
 //
 // Only the worker that a head names gives that head away while its lease lives, unless it has
-// reported the epoch as spent. It runs an epoch at most once.
+// reported the epoch as spent. It lets one instance of an epoch be heard at most.
 //
 // The caller passes in events, then calls [Node.Ready] and carries out the result. Each actor
 // has one step on its instance under way at most, so steps need no locks between them.
@@ -131,10 +132,16 @@ func (n *Node) Exited(now time.Duration, id string, code int) {
 // Broke says that an instance cannot go on.
 func (n *Node) Broke(now time.Duration, id string, cause error) {
 	n.now = now
-	if l := n.actors[id]; l != nil && l.state != Gone {
+	l := n.actors[id]
+	switch {
+	case l == nil || l.state == Gone:
+		return
+	case l.adoption == nil:
 		l.interrupt(cause)
-		l.advance()
+	case l.step == nil || l.step.Kind != End: // Otherwise the adoption itself has ended it.
+		l.adoption.spoil()
 	}
+	l.advance()
 }
 
 // Done takes the result of a step.
@@ -147,6 +154,7 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 	} else if l != nil && l.aside == s {
 		l.aside = nil
 		s.then(r)
+		l.advance()
 	}
 }
 

@@ -58,7 +58,7 @@ type Order struct {
 	Unasked bool
 	// OrExit lets a Stop or a ForceStop end an actor whose processes cannot be saved, provided that its files can be.
 	OrExit bool
-	// IfUnrun makes an Evict stale if the instance has been thawed.
+	// IfUnrun makes an Evict stale if the instance has been heard.
 	IfUnrun bool
 }
 
@@ -96,7 +96,7 @@ func (e AwayError) Error() string { return e.Err.Error() }
 func (n *Node) Submit(now time.Duration, o *Order) {
 	n.now = now
 	l := n.life(o.ID)
-	ran := l.state.thawed() || l.step != nil && l.step.Kind == Thaw
+	ran := l.state.thawed() || l.step != nil && (l.step.Kind == Thaw && !l.step.Unheard || l.step.Kind == Hear)
 	switch o.Kind {
 	case Drop:
 		l.drop(o)

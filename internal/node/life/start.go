@@ -34,7 +34,7 @@ func (l *life) start(o *Order) {
 		handed := seen.Owner == self && seen.Epoch > l.spent
 		cut := r.Provisional
 		if handed {
-			why, epoch, cut = Move, seen.Epoch, heads.Provisional{}
+			why, epoch = Move, seen.Epoch
 		} else if seen.State == heads.Suspended {
 			why = Resume
 		}
@@ -63,12 +63,12 @@ func (l *life) start(o *Order) {
 			l.fail(ErrStale)
 		case l.state == Frozen && !l.plan.is(epoch, successorOf(seen, cut)):
 			l.again(ErrUnused)
+		case cut.Follows(seen):
+			l.adopt(o, seen, cut)
 		case handed && seen.Unrun && l.state == Frozen: // If that fails, the copy stays.
 			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
 		case handed:
 			l.launch(seen, Plan{Why: why})
-		case cut.Follows(seen):
-			l.newAdoption(seen, cut).claim(l.claimOf(o, seen))
 		default:
 			l.do(l.claimOf(o, seen), swapped)
 		}
@@ -147,6 +147,7 @@ func (l *life) prepare(o *Order) {
 		plan, keep := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}, moveLife
 		if o.Cut.Generation == 0 {
 			plan.From, plan.Why, keep = successorOf(r.Head, r.Provisional), Recovery, standbyLife
+			plan.Uncommitted = r.Provisional.Follows(r.Head)
 		}
 		ready := func() {
 			l.preparedBy, l.expiry = o, l.node.now+keep

@@ -15,13 +15,13 @@ type StepKind string
 const (
 	// Read returns the head and, if it TakesOver, the provisional cut that the worker has for it.
 	Read StepKind = "read"
-	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that.
+	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that. If it is Unheard, it is heads.Table.ClaimUnheard.
 	Claim StepKind = "claim"
 	// Accept swaps a head that says that Owner has not run Epoch for one that says that it may have, and returns that.
 	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
-	// Upload stores the packs of Cut, for a head that has been claimed. It may return an earlier cut that follows the same head, which it has stored instead.
+	// Upload stores the live pages of Cut for Head, which has been claimed. It returns that cut with the manifest that the store has.
 	Upload StepKind = "upload"
 	// Adopt commits Cut for Owner in Epoch, and Forgo rules that out. Each returns the head as whichever came first has left it.
 	Adopt StepKind = "adopt"
@@ -33,7 +33,9 @@ const (
 	// Rebuild makes the instance of Plan, frozen and cut off. It leaves nothing if it fails.
 	Rebuild StepKind = "rebuild"
 	// Thaw lets it run under the lease that Head names, and undoes all of a handover short of its Commit.
+	// If it is Unheard, the instance began from Cut, and nothing of it reaches anyone until a Hear with the Head that has that cut.
 	Thaw StepKind = "thaw"
+	Hear StepKind = "hear"
 	// Open readies it to commit to Head, and begins its routine checkpoints.
 	Open StepKind = "open"
 	// Round saves it while it runs. After one that is Slowed it stays slow.
@@ -71,6 +73,8 @@ type Step struct {
 	Cut   heads.Provisional
 	// TakesOver says that a Read is for a Start or a standby.
 	TakesOver bool
+	// Unheard marks the Claim and the Thaw of an adoption.
+	Unheard bool
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
 	// Unasked is that of a Cut's order.
@@ -134,6 +138,8 @@ type Plan struct {
 	Due bool
 	// Final says that the head names the instance already.
 	Final bool
+	// Uncommitted says that From is a provisional cut, whose manifest and newest packs only this worker has.
+	Uncommitted bool
 }
 
 // is reports whether the plan makes exactly the instance that h names.

@@ -68,7 +68,7 @@ func (s *Set) renewHostFiles() {
 		copies := slices.Collect(maps.Values(s.copies))
 		s.mu.Unlock()
 		for _, c := range copies {
-			for hash := range c.cache.HostFiles(heads.Provisional{}) {
+			for hash := range c.cache.HostFiles() {
 				s.HostFiles.Renew(hash)
 			}
 		}
@@ -100,7 +100,7 @@ func (s *Set) Provisional(head heads.Head) heads.Provisional {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.copies[head.ID]; c != nil {
-		if cut := c.cache.After(head); cut.Generation > 0 {
+		if cut := c.cache.Provisional(); cut.Follows(head) {
 			c.held = time.Now()
 			c.claim.Pin(claimHold)
 			c.stopKeeping()
@@ -110,38 +110,24 @@ func (s *Set) Provisional(head heads.Head) heads.Provisional {
 	return heads.Provisional{}
 }
 
-// UploadProvisional stores a cut, or else its [snapshot.Cache.Fallback], and returns which.
-// The fallback goes first, so that no host file takes its time or its room.
-func (s *Set) UploadProvisional(ctx context.Context, id string, cut heads.Provisional) (heads.Provisional, error) {
+// StoreCut is [snapshot.Cache.Store] for the cut that [Set.Provisional] has returned, and also stores that cut's host files.
+func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provisional) (heads.Provisional, error) {
 	defer s.Scheduler.Restoring()()
-	c := s.copyOf(id)
-	fallback := c.cache.Fallback(cut)
-	secured := fallback.Generation > 0 && s.uploadCut(ctx, id, fallback) == nil
-	err := s.uploadCut(ctx, id, cut)
-	if err == nil || secured {
-		c.claim.Pin(0)
+	began, c := time.Now(), s.copyOf(claimed.ID)
+	hostFiles := c.cache.HostFiles()
+	if c.cache.Provisional().Manifest != cut.Manifest {
+		return cut, errors.New("the follower no longer has that cut")
 	}
-	if err != nil && secured {
-		slog.Warn("an actor goes on from an earlier cut of its follower's", "id", id, "reason", err)
-		return fallback, nil
-	}
-	return cut, err
-}
-
-// uploadCut is [snapshot.Cache.Upload], and also stores the cut's host files.
-func (s *Set) uploadCut(ctx context.Context, id string, cut heads.Provisional) error {
-	began, cache := time.Now(), s.copyOf(id).cache
-	hostFiles := cache.HostFiles(cut) // If that cut is gone, its upload fails.
+	var stats snapshot.Stats
 	group, ctx := errgroup.WithContext(ctx)
-	var stored uint64
 	group.Go(func() (err error) {
-		stored, err = cache.Upload(ctx, cut)
+		cut, stats, err = c.cache.Store(ctx, claimed, cut)
 		return err
 	})
 	group.Go(func() error { return s.StoreHostFiles(ctx, hostFiles) })
-	err := group.Wait()
-	if err == nil {
-		slog.Info("uploaded a provisional cut", "id", id, "generation", cut.Generation, "bytes", stored, "took", time.Since(began).Round(100*time.Microsecond))
+	if err := group.Wait(); err != nil {
+		return cut, err
 	}
-	return err
+	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond))
+	return cut, nil
 }

@@ -89,7 +89,7 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 	}
 	// The memory of an actor that is ahead of its generation is about to be stored anew.
 	c.stocked = err == nil
-	if c.stocked && c.cache.After(head).Generation == 0 {
+	if c.stocked && !c.cache.Provisional().Follows(head) {
 		c.memory.update(ctx, saved, head.Spec.Memory)
 	}
 	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
@@ -152,9 +152,9 @@ func (s *Set) expire(c *Copy) {
 		wanted = s.here[c.id] || time.Since(c.used) < warmFor
 		kept := c.purpose == suspended
 		s.mu.Unlock()
-		if cut := c.cache.Provisional(); !wanted && (kept || cut.Generation > 0) {
+		if cut := c.cache.Provisional(); !wanted && (kept || cut.Exists()) {
 			head, err := s.Repo.Heads.Get(c.ctx, c.id)
-			wanted = err != nil || kept && head.State == heads.Suspended || c.cache.After(head).Generation > 0
+			wanted = err != nil || kept && head.State == heads.Suspended || cut.Follows(head)
 		}
 	}
 	s.Drop(c)
@@ -207,11 +207,12 @@ func (c *Copy) Dir() string {
 }
 
 // HoldsCut reports whether the copy, which may be nil, has a provisional cut.
-func (c *Copy) HoldsCut() bool { return c != nil && c.cache.Provisional().Generation > 0 }
+func (c *Copy) HoldsCut() bool { return c != nil && c.cache.Provisional().Exists() }
 
 // Started says that the copy's actor runs here. The copy, which may be nil, is then only a cache until the volume's turn to load.
 func (c *Copy) Started() {
 	if c != nil {
+		c.claim.Pin(0)
 		c.claim.Reserve(capacity.Cache, 0)
 	}
 }

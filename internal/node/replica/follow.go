@@ -159,7 +159,7 @@ func (s *Set) follow(id string) (fetched uint64, _ error) {
 	if c.cache.Receiving() {
 		fetched = math.MaxInt32
 	}
-	if c.cache.Provisional().Generation == 0 {
+	if !c.cache.Provisional().Exists() {
 		s.noteFetched(c, fetched)
 	}
 	return fetched, err

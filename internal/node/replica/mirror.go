@@ -80,7 +80,7 @@ func (s *Set) keepMirror(c *Copy, stale chan struct{}) {
 }
 
 func (s *Set) updateMirror(c *Copy) error {
-	m, hot := &c.mirror, c.cache.Provisional().Generation > 0
+	m, hot := &c.mirror, c.cache.Provisional().Exists()
 	ctx, stop := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, mirrorWidth), s.Wave.Yielder())))
 	defer stop()
 	if !hot {

@@ -74,7 +74,7 @@ type Head struct {
 	StopNote *StopNote `json:"recall,omitempty"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
-	// Unrun says that the owner will not run it before a [Table.Accept]. An older release drops that, and so errs towards a loss.
+	// Unrun says that the owner will not let it be heard before a [Table.Accept] or a commit. An older release drops that, and so errs towards a loss.
 	Unrun bool `json:"unrun,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
@@ -308,7 +308,7 @@ func (h *Head) Shed(now time.Time, hold []uint64) bool {
 	return dropped
 }
 
-// InFlight reports whether a key is of the epoch that may still commit, or of a deposed instance's provisional cut that this may yet adopt.
+// InFlight reports whether a key is of the epoch that may still commit, or of a deposed instance's provisional cut that a worker of version 6 may yet adopt.
 func (h Head) InFlight(key string) bool {
 	if n := len(h.Losses); h.Owned() && h.Abandoned && h.Unrun && n > 0 && strings.HasPrefix(key, ProvisionalPrefix(h.ID, h.Losses[n-1].Epoch)) {
 		return true

@@ -43,7 +43,7 @@ func (t *Table) Insert(ctx context.Context, first Head) (Head, error) {
 // is zero. The caller must know that from runs it no longer. If the owner is not from,
 // or the actor has ended, it returns the head as it is and [ErrFenced].
 func (t *Table) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
-	return t.takeover(ctx, id, to, false, false, func(h *Head) bool { return h.Owner == from })
+	return t.takeover(ctx, id, to, false, never, func(h *Head) bool { return h.Owner == from })
 }
 
 // Claim is like [Table.Takeover], but only from a head that stands as the caller has seen it.
@@ -51,13 +51,26 @@ func (t *Table) Takeover(ctx context.Context, id string, from, to Owner) (Head, 
 // Whenever no loss is recorded, the new owner must [Table.Accept] the actor before it runs it.
 // A worker that the head does not name must have put its grant in seen.
 func (t *Table) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
-	return t.takeover(ctx, seen.ID, to, unrun, true, func(h *Head) bool {
-		h.Grant = seen.Grant
-		return h.StandsAs(seen.Token)
-	})
+	return t.takeover(ctx, seen.ID, to, unrun, unlessLost, standsAs(seen))
 }
 
-func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun, accepts bool, expected func(*Head) bool) (Head, error) {
+func standsAs(seen Head) func(*Head) bool {
+	return func(h *Head) bool {
+		h.Grant = seen.Grant
+		return h.StandsAs(seen.Token)
+	}
+}
+
+// An acceptance says when a new owner promises a further swap before the actor is heard.
+type acceptance int
+
+const (
+	never acceptance = iota
+	unlessLost
+	always
+)
+
+func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun bool, accepts acceptance, expected func(*Head) bool) (Head, error) {
 	var epoch uint64
 	return t.Update(ctx, id, func(h *Head, again bool) error {
 		switch {
@@ -70,7 +83,7 @@ func (t *Table) takeover(ctx context.Context, id string, to Owner, unrun, accept
 		}
 		lost := !unrun && h.abandon()
 		h.hand(to)
-		h.Unrun = accepts && !lost && h.Owned()
+		h.Unrun = h.Owned() && (accepts == always || accepts == unlessLost && !lost)
 		epoch = h.Epoch
 		return nil
 	})

@@ -75,21 +75,24 @@ var ErrTooLarge = errors.New("it does not fit in the cache")
 // Stock drops the packs that g, whose manifest is at ref, does not read, and fetches what the cache lacks of its pages.
 // It returns the most that the cache can then hold, or [ErrTooLarge] if that is over limit.
 func (s *Cache) Stock(ctx context.Context, ref format.Ref, g *Generation, limit uint64) (size uint64, _ error) {
-	size, err := s.prune(ref, g.Manifest, limit)
+	size, err := s.prune(ctx, ref, g.Manifest, limit)
 	if err != nil {
 		return 0, err
 	}
 	return size, s.stock(ctx, slices.Collect(maps.Values(g.Index))...)
 }
 
-// prune drops the packs that the manifest at ref does not read, and returns the size of those that it does.
-func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (size uint64, _ error) {
+// prune drops the packs that neither the pinned cut nor the manifest at ref reads, and returns the size of the latter's.
+func (s *Cache) prune(ctx context.Context, ref format.Ref, m format.Manifest, limit uint64) (size uint64, _ error) {
 	live := map[string]bool{cachePath(s.packs.cache, ref.Key): true}
 	for key, pack := range m.Packs {
 		live[cachePath(s.packs.cache, key)], size = true, size+pack.Size
 	}
 	if size > limit {
 		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
+	}
+	for key := range s.pinnedReads(ctx) {
+		live[cachePath(s.packs.cache, key)] = true
 	}
 	maps.DeleteFunc(s.stocked, func(ref format.Ref, _ bool) bool {
 		_, read := m.Packs[ref.Key]
@@ -154,7 +157,7 @@ func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent ui
 			recent += pack.Size
 		}
 	}
-	if size, err = s.prune(ref, m, limit(recent)); err != nil {
+	if size, err = s.prune(ctx, ref, m, limit(recent)); err != nil {
 		return 0, 0, err
 	}
 	var mu sync.Mutex

@@ -36,6 +36,8 @@ type Generation struct {
 	Manifest format.Manifest
 	Layers   []format.Layer
 	Index    format.Index
+	// twin is nil unless it is a provisional cut that an instance is made of.
+	twin *Twin
 }
 
 // Open reads the state and index of the generation whose manifest is at ref.
@@ -79,7 +81,11 @@ func (ps *Store) Spaces(m format.Manifest, index format.Index) page.Source {
 
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
-	return patchedSpace{newFramedSpace(space{g.packs, g.Index[name], g.Manifest.Packs}), space{g.packs, g.Index[format.PatchPrefix+name], nil}}
+	s := patchedSpace{newFramedSpace(space{g.packs, g.Index[name], g.Manifest.Packs}), space{g.packs, g.Index[format.PatchPrefix+name], nil}}
+	if g.twin != nil {
+		return &twinSpace{Space: s, twin: g.twin, name: name}
+	}
+	return s
 }
 
 // A space is pages as they are stored, with no patch applied.

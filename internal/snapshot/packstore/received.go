@@ -1,7 +1,7 @@
 package packstore
 
 import (
-	"fmt"
+	"context"
 	"maps"
 	"os"
 	"slices"
@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
@@ -21,8 +20,9 @@ const receivedFor, overtakenBy = time.Minute, 5 * time.Second
 type received struct {
 	mu    sync.Mutex
 	packs map[string]receipt
-	// pinned has the keys that the provisional cut reads.
+	// pinned has the keys of the provisional cut's own packs, and cut is its manifest.
 	pinned map[string]bool
+	cut    format.Ref
 }
 
 type receipt struct {
@@ -95,15 +95,16 @@ func (s *Cache) Lacking(packs []format.Ref) (keys []string) {
 	return keys
 }
 
-// Pin keeps some added packs, in place of those that it was last given. It removes the others whose keys have the prefix.
-func (s *Cache) Pin(prefix string, packs []format.Ref) {
+// Pin keeps a cut's added packs, and whatever else the cache has that its manifest lists, in place of the last cut.
+// It removes the other added packs whose keys have the prefix.
+func (s *Cache) Pin(prefix string, packs []format.Ref, manifest format.Ref) {
 	r, pinned := &s.received, make(map[string]bool, len(packs))
 	for _, whole := range packs {
 		pinned[whole.Key] = true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pinned = pinned
+	r.pinned, r.cut = pinned, manifest
 	for key := range r.packs {
 		if !pinned[key] && strings.HasPrefix(key, prefix) {
 			delete(r.packs, key)
@@ -116,14 +117,21 @@ func (s *Cache) Pin(prefix string, packs []format.Ref) {
 func (s *Cache) Unpin() {
 	s.received.mu.Lock()
 	defer s.received.mu.Unlock()
-	s.received.pinned = nil
+	s.received.pinned, s.received.cut = nil, format.Ref{}
 }
 
-// Pack reads and verifies a pack that has been added, in buffer if that has the capacity.
-func (s *Cache) Pack(whole format.Ref, buffer []byte) ([]byte, error) {
-	pack := slices.Grow(buffer[:0], int(whole.Length))[:whole.Length]
-	if !s.packs.readCache(whole.Key, pack, 0) {
-		return nil, fmt.Errorf("%s: %w", whole.Key, blob.ErrNotFound)
+// pinnedReads returns the packs that the pinned cut reads. A later generation than its base may have left some of them, and the store may then delete those.
+func (s *Cache) pinnedReads(ctx context.Context) map[string]format.PackInfo {
+	for tried := (format.Ref{}); ; {
+		s.received.mu.Lock()
+		cut := s.received.cut
+		s.received.mu.Unlock()
+		if cut == tried {
+			return nil
+		}
+		if m, err := s.packs.Manifest(ctx, cut); err == nil {
+			return m.Packs
+		}
+		tried = cut // The next cut may just have removed its manifest.
 	}
-	return pack, whole.Verify(pack)
 }
