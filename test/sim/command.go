@@ -25,9 +25,6 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 		reply(placement.Result{Outcome: placement.BadCommand})
 		return
 	}
-	if cut := r.sim.provisional[r.cuts[c.ID].Manifest]; cut != nil && c.Kind == placement.Salvage {
-		cut.salvaged = true
-	}
 	o := &life.Order{
 		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, Failover: c.From != c.To && c.From.Node != "",
 		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls, OrExit: c.OrExit,

@@ -19,6 +19,9 @@ type instance struct {
 	reprieve time.Duration
 	// thawed says that it has been let run, and open that it can commit.
 	thawed, open, rehearsal, warmed bool
+	// unheard says that it runs, but is not yet thawed as far as anyone can tell. number is then the generation that it believes to have begun from.
+	unheard bool
+	number  uint64
 	// cut is set while it is stopped for a handover.
 	cut *lastCut
 	// saving says that a routine checkpoint has found the store away, and waits for it.
@@ -65,6 +68,7 @@ func (in *instance) commit(manifest format.Ref) func(*head) bool {
 			s.violate("%s commits before it is open", in.id)
 		}
 		h.push(manifest)
+		h.cut = s.cutID(in.epoch, manifest)
 		h.Memory = s.size(in.id)
 		h.Idle, h.Hot = s.Idle != nil && s.Idle(in.id), s.Hot != nil && s.Hot(in.id)
 		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name

@@ -248,7 +248,7 @@ func (l *leader) command(c placement.Command) {
 	case placement.Release:
 		swap(func(h *head) bool {
 			if !c.Unrun && !h.unrun {
-				h.losses++
+				h.lose()
 			}
 			return h.Token == c.HeadToken && takeover(c.From, lease.Owner{})(h)
 		})
@@ -287,6 +287,9 @@ func (l *leader) command(c placement.Command) {
 		l.store.swap(c.ID, func(h *head) bool {
 			if h.Epoch != c.Epoch || h.Owner.Node != c.From.Node {
 				return false
+			}
+			if !h.unrun {
+				h.lose()
 			}
 			h.Epoch, h.unrun, h.stopNote, h.deposed = h.Epoch+1, true, nil, true
 			return true

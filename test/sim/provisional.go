@@ -6,6 +6,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -15,13 +16,25 @@ const uploadTime = time.Second
 // A provisionalCut is one that an owner has taken.
 type provisionalCut struct {
 	heads.Provisional
-	// tried says that a rebuild of it has ended, well or not. One that is salvaged needs none.
-	uploaded, tried, salvaged bool
+	// uploaded says that the store has this manifest, and adoptedIn is the epoch that has committed it, or 0.
+	uploaded  bool
+	adoptedIn uint64
 }
 
-// newProvisional returns a cut that an instance has made on top of h.
-func (s *Sim) newProvisional(node string, epoch uint64, h heads.Head) heads.Provisional {
+// cutID names the cut that a manifest of that epoch holds.
+func (s *Sim) cutID(epoch uint64, manifest format.Ref) heads.CutID {
+	at := s.madeAt[manifest.Key]
+	if c := s.states[manifest]; c != nil {
+		at = c.at
+	}
+	return heads.CutID{Epoch: epoch, Sequence: uint64(at) + 1}
+}
+
+// newProvisional returns a cut that an instance has made on top of h. Its state may be nil.
+func (s *Sim) newProvisional(node string, epoch uint64, h heads.Head, c *state) heads.Provisional {
 	kept := heads.Kept{Generation: h.NextGeneration(), Manifest: s.newManifest(), CutAt: time.Time{}.Add(time.Minute)}
+	s.states[kept.Manifest] = c
+	kept.Cut = s.cutID(epoch, kept.Manifest)
 	cut := heads.Provisional{Kept: kept, Node: node, Epoch: epoch, Base: h.Latest().Manifest}
 	s.provisional[cut.Manifest] = &provisionalCut{Provisional: cut}
 	return cut
@@ -35,7 +48,7 @@ func (w *Worker) Stream(id string, follower *Worker) {
 		if !in.open || !in.live() || h.Generation == 0 {
 			return
 		}
-		cut := s.newProvisional(w.Name, in.epoch, h)
+		cut := s.newProvisional(w.Name, in.epoch, h, nil)
 		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.cuts[id] = cut })
 		in.cutHolder = follower.Name
 		r.changed()
@@ -53,6 +66,7 @@ func (t *task) read() {
 	})
 }
 
+// upload gives the cut another manifest, with the same key.
 func (t *task) upload() {
 	t.later(uploadTime, func() {
 		t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload, which the store takes only from the owner.
@@ -60,8 +74,10 @@ func (t *task) upload() {
 				t.fail(errTimeout)
 				return
 			}
-			t.sim.provisional[t.Cut.Manifest].uploaded = true
-			t.fail(nil)
+			s, stored := t.sim, t.Cut
+			stored.Manifest.Offset = uint64(len(s.provisional))
+			s.provisional[stored.Manifest], s.states[stored.Manifest] = &provisionalCut{Provisional: stored, uploaded: true}, s.states[t.Cut.Manifest]
+			t.finish(life.Result{Provisional: stored})
 		})
 	})
 }
@@ -72,7 +88,8 @@ func (t *task) settle() {
 		switch {
 		case !t.Cut.Awaited(h.stored(t.ID)):
 		case t.Kind == life.Adopt:
-			h.generation, h.manifest, h.unrun = t.Cut.Generation, t.Cut.Manifest, false
+			h.generation, h.manifest, h.cut, h.unrun = t.Cut.Generation, t.Cut.Manifest, t.Cut.Cut, false
+			h.loss.Generation = h.generation
 		default:
 			h.used = t.Cut.Generation
 		}
@@ -82,22 +99,48 @@ func (t *task) settle() {
 
 // checkAdoption is called when h replaces old.
 func (s *Sim) checkAdoption(id string, old, h *head) {
-	if h.Epoch != old.Epoch {
-		h.replaced = old.Owner.Node
-	}
 	c := s.provisional[h.manifest]
 	if c == nil || h.manifest == old.manifest {
 		return
 	}
-	deposed := h.Epoch == c.Epoch+2 && !s.ran[life.Epoch{ID: id, Epoch: c.Epoch + 1}]
-	switch s.Adoptions++; {
-	case !c.uploaded || !c.tried && !c.salvaged:
-		s.violate("a provisional cut of %s is committed, and was not both stored and tried", id)
-	case c.Base != old.manifest || c.Generation <= max(old.generation, old.used):
-		s.violate("a provisional cut of %s is committed over another generation than its base", id)
-	case h.Epoch != c.Epoch+1 && !deposed || h.replaced != c.Node:
-		s.violate("a provisional cut of %s is committed by an epoch that has not replaced its maker's", id)
-	case s.ran[life.Epoch{ID: id, Epoch: h.Epoch}]:
-		s.violate("a provisional cut of %s is committed under an instance that has run", id)
+	s.Adoptions++
+	c.adoptedIn = h.Epoch
+	switch {
+	case !c.uploaded:
+		s.violate("a provisional cut of %s is committed, and was not stored", id)
+	case h.generation <= max(old.generation, old.used):
+		s.violate("a provisional cut of %s is committed under a number that is used up", id)
+	case s.cutID(c.Epoch, old.manifest).Sequence > c.Cut.Sequence:
+		s.violate("a provisional cut of %s is committed over a newer generation", id)
+	}
+	for epoch := c.Epoch + 1; epoch <= h.Epoch; epoch++ {
+		if s.ran[life.Epoch{ID: id, Epoch: epoch}] {
+			s.violate("a provisional cut of %s is committed, and a later instance has been heard", id)
+		}
+	}
+}
+
+// thawUnheard lets an instance run that nobody hears.
+func (t *task) thawUnheard(in *instance) {
+	s := t.sim
+	if in.thawed || in.unheard || in.rehearsal || in.from != t.Cut.Manifest {
+		s.violate("a provisional cut of %s runs unheard in an instance that is unfit for that", t.ID)
+	}
+	in.unheard, in.number = true, t.Cut.Generation
+	s.Unheard, s.LastUnheard = s.Unheard+1, s.now
+	t.fail(nil)
+}
+
+// checkHearing is called at each step on an unheard instance.
+func (t *task) checkHearing(in *instance) {
+	latest := t.Head.Latest()
+	switch c := t.sim.provisional[latest.Manifest]; {
+	case t.Kind == life.End:
+	case t.Kind != life.Hear:
+		t.sim.violate("%s is unheard, and is told to %s", t.ID, t.Kind)
+	case c == nil || c.adoptedIn != in.epoch || latest.Manifest.Key != in.from.Key || latest.Generation != in.number:
+		t.sim.violate("%s is heard, and the cut that it began from is not committed", t.ID)
+	default:
+		in.unheard, in.from = false, latest.Manifest
 	}
 }

@@ -68,7 +68,7 @@ func TestAFollowerAdoptsItsCutBesideTheRebuild(t *testing.T) {
 		owner.ControllersCutUntil, owner.StoreCutUntil = s.now+20*time.Second, s.now+20*time.Second
 		s.Run(time.Minute)
 		checkSettled(t, s, seed)
-		if took := s.LastThaw - died; s.heads["a0"].manifest != cut.Manifest || took > lease.TTL+uploadTime+restoreTime/2 {
+		if took := s.LastThaw - died; s.heads["a0"].manifest.Key != cut.Manifest.Key || took > lease.TTL+uploadTime+restoreTime/2 {
 			t.Fatalf("seed %d: after %v it runs from %q, and the follower had %q", seed, took, s.heads["a0"].manifest.Key, cut.Manifest.Key)
 		}
 	}

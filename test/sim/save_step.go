@@ -134,8 +134,7 @@ func (sv *saver) deliver() {
 	if follower == nil {
 		return
 	}
-	cut := s.newProvisional(sv.Name, in.epoch, sv.head)
-	s.states[cut.Manifest] = in.spool.tip
+	cut := s.newProvisional(sv.Name, in.epoch, sv.head, in.spool.tip)
 	sv.plan.Delivering(sv.actor, 1)
 	to := follower.run
 	call(s, &sv.process, &to.process, func() time.Duration { return max(sv.isolatedUntil(), follower.isolatedUntil()) }, 10*time.Second,

@@ -5,6 +5,7 @@
 // instance runs once its head was taken, and that each runs once, alone, from what its head names. A handover
 // must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker,
 // and none runs once its removal is over. Each generation holds all of the one before, and an acknowledged checkpoint all that preceded its request.
+// An instance that runs from a follower's cut is neither heard nor reported before that cut is committed.
 package sim
 
 import (
@@ -79,6 +80,9 @@ type Sim struct {
 	Deposals int
 	// Adoptions counts the provisional cuts that followers have committed.
 	Adoptions int
+	// Unheard counts the instances that have run before such a commit, and LastUnheard is when one last began to.
+	Unheard     int
+	LastUnheard time.Duration
 	// Acknowledged counts the requested checkpoints that were, Promotions those that began, and Inherited the swaps that a new process repeated.
 	Acknowledged, Promotions, Inherited int
 	// LastFailover is the time of the last failover.
@@ -99,10 +103,12 @@ type Sim struct {
 	leader *leader
 	index  index
 
-	heads       map[string]*head
-	records     map[string]lease.Record
-	instances   map[string][]*instance
-	manifests   int
+	heads     map[string]*head
+	records   map[string]lease.Record
+	instances map[string][]*instance
+	manifests int
+	// madeAt has the time of each manifest, by its key.
+	madeAt      map[string]time.Duration
 	lastCuts    map[format.Ref]*lastCut
 	provisional map[format.Ref]*provisionalCut
 	ran         map[life.Epoch]bool
@@ -123,9 +129,9 @@ type head struct {
 	generation uint64
 	manifest   format.Ref
 	unrun      bool
-	// used is a number that has been forgone, and replaced the worker from which its epoch has taken it, if any.
-	used     uint64
-	replaced string
+	cut        heads.CutID
+	// used is a number that has been forgone.
+	used uint64
 	// deposed says that its epoch is a Depose's, so that an earlier one may still run on its owner.
 	deposed      bool
 	stopNote     *heads.StopNote
@@ -133,13 +139,20 @@ type head struct {
 	// before is the way back of its Trial, and restarts has the IDs of all that it has had.
 	before   *head
 	restarts []uint64
-	// losses counts the epochs that have ended without a last commit, and may have run.
+	// losses counts the epochs that have ended without a last commit, and may have run. loss is the last.
 	losses int
+	loss   heads.Loss
+}
+
+// lose records that the present epoch ends so.
+func (h *head) lose() {
+	h.losses, h.loss = h.losses+1, heads.Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: h.generation}
 }
 
 // push adds a generation.
 func (h *head) push(manifest format.Ref) {
-	h.generation, h.manifest, h.Afresh, h.Trial = h.generation+1, manifest, false, false
+	h.generation, h.manifest, h.Afresh, h.Trial = max(h.generation, h.used)+1, manifest, false, false
+	h.cut = heads.CutID{}
 }
 
 // New returns a cluster with a leader and no workers.
@@ -148,7 +161,7 @@ func New(seed uint64) *Sim {
 		HeadDownUntil: map[string]time.Duration{},
 		rand:          rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
-		provisional: map[format.Ref]*provisionalCut{}, lastCuts: map[format.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
+		provisional: map[format.Ref]*provisionalCut{}, lastCuts: map[format.Ref]*lastCut{}, madeAt: map[string]time.Duration{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
 		states: map[format.Ref]*state{}, generations: map[generation]*state{}, uploads: map[*snapshot.Upload]*upload{}, uploadOf: map[format.Ref]*upload{},
 	}
 	s.LoseIndex()

@@ -31,9 +31,6 @@ type task struct {
 }
 
 func (t *task) finish(r life.Result) {
-	if cut := t.sim.provisional[t.Plan.From.Manifest]; cut != nil && t.Kind == life.Rebuild {
-		cut.tried = true
-	}
 	if !t.over {
 		t.over = true
 		delete(t.tasks, t.Step)
@@ -111,10 +108,11 @@ func (t *task) begin() {
 			}
 			h.Needs = t.Features
 			lost := h.Owner.Node != "" && !t.Unrun && !h.unrun
-			taken := h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
-			if h.unrun = !lost && h.Owner.Node != ""; lost {
-				h.losses++
+			if lost {
+				h.lose()
 			}
+			taken := h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
+			h.unrun = (!lost || t.Unheard) && h.Owner.Node != ""
 			return taken
 		}, t.swapped)
 	case life.Accept:
@@ -204,6 +202,9 @@ func (t *task) onInstance() {
 		t.fail(nil)
 		return
 	}
+	if in.unheard {
+		t.checkHearing(in)
+	}
 	if in.saver == nil || !t.onSaver(in.saver) {
 		t.onModel(in)
 	}
@@ -212,7 +213,11 @@ func (t *task) onInstance() {
 func (t *task) onModel(in *instance) {
 	s := t.sim
 	switch t.Kind {
-	case life.Thaw:
+	case life.Thaw, life.Hear:
+		if t.Unheard {
+			t.thawUnheard(in)
+			return
+		}
 		if h := s.heads[t.ID]; !in.thawed && h.Afresh && slices.Equal(h.Spec.Args, missingProgram) {
 			t.finish(life.Result{Unrun: true, Err: errMissingProgram})
 			return
@@ -311,5 +316,7 @@ func (t *task) insist(change func(*head) bool) {
 
 func (s *Sim) newManifest() format.Ref {
 	s.manifests++
-	return format.Ref{Key: fmt.Sprint(s.manifests)}
+	key := fmt.Sprint(s.manifests)
+	s.madeAt[key] = s.now
+	return format.Ref{Key: key}
 }

@@ -136,6 +136,7 @@ func (s *Sim) put(id string, h head) bool {
 func (h head) next() head {
 	h.version++
 	h.Token = strconv.Itoa(h.version)
+	h.LastHeard = h.stored("").LastHeard().Node
 	return h
 }
 
@@ -148,7 +149,10 @@ func (h head) stored(id string) heads.Head {
 	stored := heads.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: heads.Owner(h.Owner), State: states[h.Phase], Unrun: h.unrun, StopNote: h.stopNote}
 	stored.Footprint.Memory, stored.Used = h.Memory, h.used
 	if h.generation > 0 {
-		stored.Kept = []heads.Kept{{Generation: h.generation, Manifest: h.manifest}}
+		stored.Kept = []heads.Kept{{Generation: h.generation, Manifest: h.manifest, Cut: h.cut}}
+	}
+	if h.losses > 0 {
+		stored.Losses, stored.Abandoned = []heads.Loss{h.loss}, true
 	}
 	return stored
 }

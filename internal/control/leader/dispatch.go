@@ -64,7 +64,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 	var res *connect.Response[v1.Outcome]
 	var err error
 	var keys []byte
-	if c.Kind == placement.Prepare || c.Kind == placement.Start {
+	if c.Kind == placement.Prepare || c.Kind == placement.Start || c.Kind == placement.Salvage {
 		keys = d.t.Heads.ringOf(ctx, c.ID)
 	} else if c.ToAddress != "" {
 		d.mendBeforeMove(ctx, c.ID)

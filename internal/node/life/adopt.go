@@ -172,6 +172,7 @@ func (a *adoption) retry(began time.Duration, step func()) {
 		case !r.Head.HeldBy(a.owner, a.claimed.Epoch):
 			a.fail(heads.ErrFenced)
 		case a.node.now < a.until && a.refusals < uploadRefusals:
+			a.claimed = r.Head // Its keys may have come meanwhile.
 			step()
 		default:
 			a.forgo()
