@@ -74,7 +74,7 @@ func TestAProvisionalCutCanBeMirroredThoughItsBaseDoesNotFit(t *testing.T) {
 	if _, _, err := p.follower.Follow(bg, func(uint64) uint64 { return 1 }); !errors.Is(err, packstore.ErrTooLarge) {
 		t.Fatalf("following ends with %v", err)
 	}
-	if g, err := p.follower.Latest(bg); g == nil || g.Manifest.Generation != offer.Generation {
+	if g, err := p.follower.Latest(bg); g == nil || !g.Manifest.CutAt.Equal(offer.CutAt) {
 		t.Errorf("the cut is not opened: %v", err)
 	}
 }

@@ -27,7 +27,7 @@ func TestKnownAHostFileTakesTheRoomOfTheFollowersCut(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(library)
 	must(t, os.WriteFile(path, library, 0o600))
 	must(t, p.all.Packs.PutHostFile(bg, fmt.Sprintf("%x", sha256.Sum256(library)), func() (packstore.Content, error) { return os.Open(path) }))
-	if _, err := p.follower.Upload(bg, p.claim()); err != nil {
+	if _, err := p.storeCut(p.claim()); err != nil {
 		t.Errorf("the cut from before that file gets: %v", err)
 	}
 }

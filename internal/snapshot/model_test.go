@@ -148,7 +148,7 @@ func (a *instance) discard(name string, first, n uint64) {
 
 func (a *instance) cut() Cut {
 	a.clock = a.clock.Add(5 * time.Second)
-	cut := Cut{State: []byte("state"), At: a.clock, Defer: true}
+	cut := Cut{State: []byte("state"), At: a.clock, Defer: true, Sequence: uint64(a.clock.UnixMicro())}
 	if a.largeState {
 		cut.State = stateAt(a.clock)
 	}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -66,32 +65,6 @@ func (p *pair) deliver(offer *Offer) {
 	if missing, err = p.follower.Take(offer); err != nil || len(missing) > 0 {
 		p.t.Fatalf("the follower still lacks %q: %v", missing, err)
 	}
-}
-
-// claim has the follower take the head, and returns its cut.
-func (p *pair) claim() heads.Provisional {
-	p.t.Helper()
-	seen, err := p.all.Heads.Get(bg, "a")
-	must(p.t, err)
-	cut := p.follower.After(seen)
-	if !cut.Follows(seen) {
-		p.t.Fatalf("the follower's cut %+v does not follow %+v", cut, seen)
-	}
-	_, err = p.all.Heads.Claim(bg, seen, successor, false)
-	must(p.t, err)
-	return cut
-}
-
-func (p *pair) takeOver() heads.Head {
-	p.t.Helper()
-	cut := p.claim()
-	_, err := p.follower.Upload(bg, cut)
-	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a"), p.Sweep(bg)))
-	h, err := p.all.Heads.Get(bg, "a")
-	must(p.t, err)
-	h, err = p.all.Heads.Adopt(bg, "a", h.Epoch, successor, cut)
-	must(p.t, errors.Join(err, p.all.GC.Sweep(bg, "a")))
-	return h
 }
 
 func sizeOfDir(t *testing.T, dir string) (size int64) {
@@ -209,91 +182,6 @@ func TestAProvisionalCutReplacesTheLastOnlyOnceItIsWhole(t *testing.T) {
 	headHolds(t, p.all, "a", whole)
 }
 
-func TestWhatVoidsAProvisionalCut(t *testing.T) {
-	for name, event := range map[string]func(p *pair) error{
-		"a commit": func(p *pair) error { p.save(p.t); return nil },
-		"a recovery": func(p *pair) error {
-			_, err := p.all.Heads.Mark(bg, "a", "r1")
-			return err
-		},
-		"a run after an expulsion": func(p *pair) error {
-			must(t, p.all.Heads.Depose(bg, "a", 1, "n1"))
-			_, err := p.all.Heads.Accept(bg, "a", 2, p.Head().Owner)
-			return err
-		},
-		"a release": func(p *pair) error {
-			_, err := p.all.Heads.Claim(bg, p.Head(), heads.Owner{}, false)
-			return err
-		},
-		"another epoch on the same worker": func(p *pair) error {
-			_, err := p.all.Heads.Claim(bg, p.Head(), p.Head().Owner, false)
-			return err
-		},
-	} {
-		p := newPair(t)
-		p.deliver(p.spoolCut())
-		cut := p.follower.Provisional()
-		forged := cut
-		if forged.Node = "n3"; !cut.Follows(p.Head()) || forged.Follows(p.Head()) {
-			t.Fatal("it is not the owner's cut alone that follows its head")
-		}
-		must(t, event(p))
-		if h := headHolds(t, p.all, "a", p.now); cut.Follows(h) {
-			t.Errorf("it still follows the head after %s", name)
-		}
-	}
-}
-
-func TestAnAdoptionThatIsLateCannotLandAfterItIsForgone(t *testing.T) {
-	p := newPair(t)
-	committed := p.now.clone()
-	p.write("m", 0, 10, 3)
-	p.deliver(p.spoolCut())
-	cut := p.claim()
-	var late func() error
-	ctx, cancel := context.WithCancel(bg)
-	defer cancel()
-	p.store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Verb != "put" {
-			return apply()
-		}
-		late = apply
-		cancel()
-		return context.Canceled
-	})
-	if _, err := p.all.Heads.Adopt(ctx, "a", cut.Epoch+1, successor, cut); err == nil {
-		t.Fatal("a swap without an answer counts as made")
-	}
-	p.store.SetFault(nil)
-	_, err := p.all.Heads.Forgo(bg, "a", cut.Epoch+1, successor, cut)
-	if must(t, err); late() == nil {
-		t.Error("the late swap has landed")
-	}
-	if h, err := p.all.Heads.Adopt(bg, "a", cut.Epoch+1, successor, cut); err != nil || h.Has(cut.Kept) || h.NextGeneration() <= cut.Generation {
-		t.Errorf("another attempt leaves %+v: %v", h, err)
-	}
-	headHolds(t, p.all, "a", committed)
-}
-
-func TestTheCutOfADeposedInstanceIsAdopted(t *testing.T) {
-	p := newPair(t)
-	p.write("m", 0, 10, 3)
-	p.deliver(p.spoolCut())
-	must(t, p.all.Heads.Depose(bg, "a", p.Head().Epoch, p.Head().Owner.Node))
-	p.takeOver()
-	headHolds(t, p.all, "a", p.now)
-}
-
-func TestADamagedProvisionalCutIsNotUploaded(t *testing.T) {
-	p := newPair(t)
-	p.write("m", 0, 10, 3)
-	p.deliver(p.spoolCut())
-	spoil(t, p.cacheDir)
-	if _, err := p.follower.Upload(bg, p.claim()); !errors.Is(err, format.ErrCorrupt) {
-		t.Errorf("its upload ends with %v", err)
-	}
-}
-
 // spoil alters the first byte of each pack in a directory.
 func spoil(t *testing.T, dir string) {
 	files, err := filepath.Glob(dir + "/[0-9a-f]*")
@@ -403,7 +291,7 @@ func TestAMovesTargetIsStockedWhileItTakesProvisionalCuts(t *testing.T) {
 			for i := range 100 {
 				_ = p.follower.Add(fmt.Sprint(heads.ProvisionalPrefix("a", 1), i), []byte("pack"))
 			}
-			_, _ = p.follower.Take(&Offer{Provisional: heads.Provisional{Epoch: 1}}) // It reads none of those.
+			_, _ = p.follower.Take(&Offer{Provisional: heads.Provisional{Kept: heads.Kept{Cut: heads.CutID{Epoch: 1, Sequence: 1}}, Epoch: 1}}) // It reads none of those.
 		}
 	})
 	defer taking.Wait()
@@ -437,25 +325,6 @@ func TestAFollowerHasTheNewestCutOnBothSidesOfAPromotionsCommit(t *testing.T) {
 	}
 }
 
-func TestOnlyACutThatGrowsIsHeldToTheMargin(t *testing.T) {
-	const pages = 8 * mib / page.Size
-	for first, want := range map[uint64]error{1024: nil, 1 << 20: ErrMargin} {
-		p := newPair(t)
-		must(t, p.grow(59))
-		p.store.SetSize(70 * mib)
-		p.store.SetRoom(blob.Scarce)
-		must(t, p.all.SetCharges(bg, map[string]int64{"a": 59 * mib}))
-		p.write("m", first, pages, 1)
-		for i := first; i < first+pages; i++ {
-			p.now["m"][i*page.Size] = 1<<24 + 2*i + 1 // It does not compress.
-		}
-		p.deliver(p.spoolCut())
-		if _, err := p.follower.Upload(bg, p.claim()); !errors.Is(err, want) {
-			t.Errorf("the upload of a cut from page %d gives %v", first, err)
-		}
-	}
-}
-
 func TestACutHasFewDeadPagesWhileTheStoreIsShortOfRoom(t *testing.T) {
 	p := newPair(t)
 	p.store.SetRoom(blob.Scarce)
@@ -477,34 +346,6 @@ func (p *pair) restart(r *Repo) error {
 		p.Writer = w
 	}
 	return err
-}
-
-func TestAFollowerKeepsItsLastCutThatNeedsNoHostFile(t *testing.T) {
-	p, fill := newPair(t), uint64(2)
-	cut := func(hostFiles map[string]int64) heads.Provisional {
-		fill++
-		p.write("m", 0, 512, fill)
-		offer := p.spoolCut()
-		offer.HostFiles = hostFiles
-		p.deliver(offer)
-		return p.follower.Fallback(offer.Provisional)
-	}
-	unstored := map[string]int64{"hash": 1}
-	cut(nil)
-	p.save(t)
-	if cut(unstored).Generation > 0 || cut(nil).Generation > 0 {
-		t.Error("a cut falls back to one on another base, or without cause")
-	}
-	cut(nil)
-	want := p.now.clone()
-	cut(unstored)
-	fallback := cut(unstored)
-	p.claim()
-	_, err := p.follower.Upload(bg, fallback)
-	must(t, err)
-	_, err = p.all.Heads.Adopt(bg, "a", 2, successor, fallback)
-	must(t, errors.Join(err, p.all.GC.Sweep(bg, "a")))
-	headHolds(t, p.all, "a", want)
 }
 
 func TestTheNextWorkerRunsAheadWithoutTheStore(t *testing.T) {

@@ -23,10 +23,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.Expect(t, bug.name, plant.Edit{File: dir + bug.file, Old: bug.old, New: bug.new}, "NeverTwo|AMove|ACopy", bug.caught)
 	}
 	for name, edit := range map[string]plant.Edit{
-		"a fallback while the adoption may land": {File: dir + "adopt.go", Old: "a.settle(Step{Kind: Adopt})\n\t\t\t\t} else", New: "a.runFrom(a.head)\n\t\t\t\t} else"},
-		"an adoption without its upload":         {File: dir + "adopt.go", Old: "r.Err == nil {\n\t\t\t\ta.settle(", New: "true {\n\t\t\t\ta.settle("},
-		"an adoption over a later commit":        {File: "internal/snapshot/heads/provisional.go", Old: "p.Generation == h.NextGeneration() && p.Base == h.Latest().Manifest &&", New: ""},
-		"an adoption after a release":            {File: "internal/snapshot/heads/provisional.go", Old: "h.HeldBy(Owner{Node: p.Node, Lease: h.Owner.Lease}, p.Epoch) && h.Owned()", New: "h.Epoch == p.Epoch"},
+		"a fallback while the adoption may land": {File: dir + "adopt.go", Old: "a.retry(began, a.commit)", New: "_, a.settled = began, &a.claimed"},
+		"an adoption without its upload":         {File: dir + "adopt.go", Old: "a.stored = r.Provisional", New: "a.stored = a.cut"},
 	} {
 		plant.Expect(t, name, edit, "Adoption", "a provisional cut of|and its head names")
 	}

@@ -168,7 +168,7 @@ func (h Head) Latest() Kept {
 
 // CutByOwner reports whether the present epoch has made the newest generation.
 func (h Head) CutByOwner() bool {
-	return h.Owned() && strings.HasPrefix(h.Latest().Manifest.Key, fmt.Sprintf("%s%d-", format.DataPrefix(h.ID), h.Epoch))
+	return h.Owned() && strings.HasPrefix(h.Latest().Manifest.Key, EpochPrefix(h.ID, h.Epoch))
 }
 
 // Borrowed reports whether the actor is a fork or an import whose only generation is still its source's, or is as if so.
@@ -308,12 +308,18 @@ func (h *Head) Shed(now time.Time, hold []uint64) bool {
 	return dropped
 }
 
-// InFlight reports whether a key is of the epoch that may still commit, or of a deposed instance's provisional cut that a worker of version 6 may yet adopt.
+// EpochPrefix begins the keys of the packs that an epoch stores.
+func EpochPrefix(id string, epoch uint64) string {
+	return fmt.Sprint(format.DataPrefix(id), epoch, "-")
+}
+
+// InFlight reports whether a key is of the epoch that may still commit, or of one whose provisional cut may yet be adopted.
+// Such a cut may read packs that no generation does, and version 6 stores its own under the next epoch's prefix.
 func (h Head) InFlight(key string) bool {
-	if n := len(h.Losses); h.Owned() && h.Abandoned && h.Unrun && n > 0 && strings.HasPrefix(key, ProvisionalPrefix(h.ID, h.Losses[n-1].Epoch)) {
+	if last := h.LastHeard().Epoch; last > 0 && (strings.HasPrefix(key, EpochPrefix(h.ID, last)) || h.Unrun && strings.HasPrefix(key, ProvisionalPrefix(h.ID, last))) {
 		return true
 	}
-	return h.Owned() && strings.HasPrefix(key, fmt.Sprint(format.DataPrefix(h.ID), h.Epoch, "-"))
+	return h.Owned() && strings.HasPrefix(key, EpochPrefix(h.ID, h.Epoch))
 }
 
 // Manifests returns those of the kept generations and of the pins.
