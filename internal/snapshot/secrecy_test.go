@@ -48,7 +48,12 @@ func TestNeitherStoreNorSpoolNorFollowerHasPlainText(t *testing.T) {
 	must(t, err)
 	p.write("secret", 0, 1, seed)
 	p.deliver(p.spoolCut())
-	p.takeOver() // The follower needs no key for that.
+	if _, err := p.storeCut(p.claim()); !errors.Is(err, keyring.ErrNoKey) {
+		t.Errorf("a follower without the keys stores the cut: %v", err)
+	}
+	p.claimFor(heads.Owner{})
+	p.all = control // The leader lends them with its order.
+	p.takeOver()
 
 	search := func(name string, data []byte, err error) {
 		if must(t, err); bytes.Contains(data, content(seed)[:16]) || bytes.Contains(data, []byte(env)) {
