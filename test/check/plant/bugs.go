@@ -187,7 +187,7 @@ var Bugs = []Bug{
 		"internal/control/wire/loss.go", "if l.Requested() {", "if true {",
 	}}},
 	{"adoption-skips-upload", judge.Back, history.Hot, times(2, "hot-owner-fails"), []Edit{{
-		"internal/snapshot/offer.go", "i < len(o.Packs) &&", "i < len(o.Packs)/2 &&",
+		"internal/snapshot/takeover.go", "maps.Copy(emptied, lost)", "maps.DeleteFunc(emptied, func(key string, _ bool) bool { return key[len(key)-1]%2 == 0 && !lost[key] })",
 	}}},
 	{"provisional-shown-as-saved", judge.Fresh, history.Hot, times(4, "hot-both-fail"), []Edit{{
 		"internal/node/actor/parts.go", "follower.Bytes", "follower.Bytes; if follower.At.After(s.CutAt) { s.CutAt = follower.At }",
