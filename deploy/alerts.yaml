@@ -12,6 +12,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.actor }} would lose {{ $value | humanizeDuration }} if {{ $labels.node }} died."
+      - alert: StetActorUncommitted
+        expr: stet_actor_checkpoint_age_seconds > 600 + (stet_actor_checkpoint_interval_seconds > 0) and stet_actor_follower_age_seconds < 120
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.actor }} would lose {{ $value | humanizeDuration }} if {{ $labels.node }} and its follower died."
       - alert: StetActorRolledBack
         expr: time() - stet_actor_last_loss_timestamp_seconds < 600
         labels: {severity: info}

@@ -28,6 +28,8 @@ type actorView struct {
 	URLs          map[uint32]string `json:"urls"`
 	Origins       map[uint32]string `json:"origins"`
 
+	// Follower names the worker that keeps a copy of it.
+	Follower string `json:"follower,omitempty"`
 	// FollowerAge is that of a later cut, which only its follower has.
 	FollowerAge *int64 `json:"follower_age_ms,omitempty"`
 	// AgeEstimated says that CheckpointAge compares the wall clocks of two machines.
@@ -92,7 +94,7 @@ func newActor(m *v1.Actor) actorView {
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
 		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(), DurableConnections: spec.GetDurableConnections(),
-		CPUs: spec.GetCpus(), Labels: map[string]string{}, Shared: m.GetShared(),
+		CPUs: spec.GetCpus(), Labels: map[string]string{}, Shared: m.GetShared(), Follower: m.GetFollower(),
 	}
 	if !m.GetGenerationUnknown() {
 		a.Generation, a.CheckpointAge = new(m.GetGeneration()), new(m.GetCheckpointAge().AsDuration().Milliseconds())

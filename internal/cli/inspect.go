@@ -55,13 +55,18 @@ func (a actorView) writeDetails(w io.Writer) {
 	} else if a.Generation == nil {
 		row(w, "Last loss:", "unknown")
 	}
-	if a.Interval == 0 {
+	limit := fmt.Sprintf("; to be at most %v old", time.Duration(a.Interval)*time.Millisecond)
+	switch {
+	case a.Interval == 0:
 		row(w, "Saved:", a.saved()+"; only on request")
-	} else {
-		row(w, "Saved:", fmt.Sprintf("%s; to be at most %v old", a.saved(), time.Duration(a.Interval)*time.Millisecond))
+	case a.FollowerAge == nil:
+		row(w, "Saved:", a.saved()+limit)
+	default:
+		row(w, "Saved:", a.saved())
+		row(w, "On its follower:", ago(*a.FollowerAge)+limit+"; not saved, but used if only its worker dies")
 	}
-	if a.FollowerAge != nil {
-		row(w, "On its follower:", ago(*a.FollowerAge)+"; not saved, but used if only its worker dies")
+	if a.Follower != "" {
+		row(w, "Follower:", a.Follower)
 	}
 	if a.IdleAfter != 0 {
 		row(w, "Sleeps:", fmt.Sprintf("after %v idle", time.Duration(a.IdleAfter)*time.Millisecond))

@@ -68,6 +68,7 @@ func writeOverview(w io.Writer, o *v1.OverviewResponse) {
 		row(w, "Actors "+state+":", o.States[state])
 	}
 	row(w, "Oldest unsaved work:", status.Span(o.Risk.GetOldest()))
+	row(w, "Work at risk, one actor:", status.Span(o.Risk.GetMostAtRisk()))
 	row(w, "Work at risk, all actors:", status.AtRisk(o.Risk))
 	if o.Uncounted > 0 {
 		row(w, "Unreachable and not counted:", o.Uncounted)

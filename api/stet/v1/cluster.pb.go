@@ -1531,7 +1531,9 @@ type FollowRequest struct {
 	// The address of the follower of each actor that runs on this worker, by its ID.
 	Followers map[string]string `protobuf:"bytes,2,rep,name=followers,proto3" json:"followers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The rings of those followed actors whose files the worker may keep ready to be mounted.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The store is another maker's, which bills each request. Routine commits are then far apart, and owners feed their followers.
+	BilledStore   bool `protobuf:"varint,4,opt,name=billed_store,json=billedStore,proto3" json:"billed_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1587,13 @@ func (x *FollowRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *FollowRequest) GetBilledStore() bool {
+	if x != nil {
+		return x.BilledStore
+	}
+	return false
 }
 
 type FollowResponse struct {
@@ -2984,6 +2993,10 @@ type Report_Instance struct {
 	Unsaved bool `protobuf:"varint,131,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// The address of the worker that has its newest provisional cut, while the store lacks that.
 	CutHolder string `protobuf:"bytes,135,opt,name=cut_holder,json=cutHolder,proto3" json:"cut_holder,omitempty"`
+	// The address of its follower, if that has long failed to keep up with its cuts.
+	SlowFollower string `protobuf:"bytes,136,opt,name=slow_follower,json=slowFollower,proto3" json:"slow_follower,omitempty"`
+	// It has changed as much as a typical actor of late, or more.
+	Busy bool `protobuf:"varint,137,opt,name=busy,proto3" json:"busy,omitempty"`
 	// Of a spent epoch: it never ran, so nothing is lost with it.
 	Unrun bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	// Which of the report's `needs` its last generation has, from 1. Unset means all of the worker's features.
@@ -3097,6 +3110,20 @@ func (x *Report_Instance) GetCutHolder() string {
 		return x.CutHolder
 	}
 	return ""
+}
+
+func (x *Report_Instance) GetSlowFollower() string {
+	if x != nil {
+		return x.SlowFollower
+	}
+	return ""
+}
+
+func (x *Report_Instance) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Report_Instance) GetUnrun() bool {
@@ -3311,7 +3338,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xbc\b\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf7\b\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3325,7 +3352,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
 	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
-	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x1a\x87\x03\n" +
+	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x1a\xc2\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -3339,7 +3366,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06crawls\x18\x82\x01 \x01(\bR\x06crawls\x12\x19\n" +
 	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x1e\n" +
 	"\n" +
-	"cut_holder\x18\x87\x01 \x01(\tR\tcutHolder\x12\x14\n" +
+	"cut_holder\x18\x87\x01 \x01(\tR\tcutHolder\x12$\n" +
+	"\rslow_follower\x18\x88\x01 \x01(\tR\fslowFollower\x12\x13\n" +
+	"\x04busy\x18\x89\x01 \x01(\bR\x04busy\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
 	"\x05needs\x18Z \x01(\rR\x05needsB\x15\n" +
 	"\x13_extra_memory_bytesB\x06\n" +
@@ -3411,11 +3440,12 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x10AdvancingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
 	"\x11AdvancingResponse\x12\x1c\n" +
-	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"\xb8\x01\n" +
+	"\tadvancing\x18\x01 \x01(\bR\tadvancing\"\xdb\x01\n" +
 	"\rFollowRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12C\n" +
 	"\tfollowers\x18\x02 \x03(\v2%.stet.v1.FollowRequest.FollowersEntryR\tfollowers\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\x1a<\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12!\n" +
+	"\fbilled_store\x18\x04 \x01(\bR\vbilledStore\x1a<\n" +
 	"\x0eFollowersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x10\n" +

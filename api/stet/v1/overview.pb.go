@@ -63,9 +63,11 @@ func (*OverviewRequest) Descriptor() ([]byte, []int) {
 // A Risk sums up the actors that run or should.
 type Risk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ages of their last committed cuts, added up and at most: what a death would undo now.
-	Unsaved *durationpb.Duration `protobuf:"bytes,1,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
-	Oldest  *durationpb.Duration `protobuf:"bytes,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// What their workers' deaths would undo now, added up and at most: the ages of the newest cuts that their followers or the store have.
+	Unsaved    *durationpb.Duration `protobuf:"bytes,1,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	MostAtRisk *durationpb.Duration `protobuf:"bytes,6,opt,name=most_at_risk,json=mostAtRisk,proto3" json:"most_at_risk,omitempty"`
+	// The greatest age of their last committed cuts: what would be undone if their followers died too.
+	Oldest *durationpb.Duration `protobuf:"bytes,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// The longest among their last pauses.
 	Pause *durationpb.Duration `protobuf:"bytes,3,opt,name=pause,proto3" json:"pause,omitempty"`
 	// How many of them cannot be saved at present.
@@ -109,6 +111,13 @@ func (*Risk) Descriptor() ([]byte, []int) {
 func (x *Risk) GetUnsaved() *durationpb.Duration {
 	if x != nil {
 		return x.Unsaved
+	}
+	return nil
+}
+
+func (x *Risk) GetMostAtRisk() *durationpb.Duration {
+	if x != nil {
+		return x.MostAtRisk
 	}
 	return nil
 }
@@ -199,7 +208,7 @@ type OverviewResponse struct {
 	// The number of actors in each state.
 	States map[string]uint32 `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Risk   *Risk             `protobuf:"bytes,2,opt,name=risk,proto3" json:"risk,omitempty"`
-	// Up to 50 actors without their URLs: first those with a problem, then those saved longest ago.
+	// Up to 50 actors without their URLs: first those with a problem, then those with the most work at risk.
 	Actors []*Actor        `protobuf:"bytes,3,rep,name=actors,proto3" json:"actors,omitempty"`
 	Nodes  []*NodeOverview `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The unreachable actors that risk leaves out: those whose heads cannot be read, and any beyond 1,000.
@@ -296,9 +305,11 @@ var File_stet_v1_overview_proto protoreflect.FileDescriptor
 const file_stet_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x16stet/v1/overview.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"\x11\n" +
-	"\x0fOverviewRequest\"\xdd\x01\n" +
+	"\x0fOverviewRequest\"\x9a\x02\n" +
 	"\x04Risk\x123\n" +
-	"\aunsaved\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aunsaved\x121\n" +
+	"\aunsaved\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aunsaved\x12;\n" +
+	"\fmost_at_risk\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"mostAtRisk\x121\n" +
 	"\x06oldest\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06oldest\x12/\n" +
 	"\x05pause\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x18\n" +
 	"\ablocked\x18\x04 \x01(\rR\ablocked\x12\"\n" +
@@ -349,22 +360,23 @@ var file_stet_v1_overview_proto_goTypes = []any{
 }
 var file_stet_v1_overview_proto_depIdxs = []int32{
 	6,  // 0: stet.v1.Risk.unsaved:type_name -> google.protobuf.Duration
-	6,  // 1: stet.v1.Risk.oldest:type_name -> google.protobuf.Duration
-	6,  // 2: stet.v1.Risk.pause:type_name -> google.protobuf.Duration
-	7,  // 3: stet.v1.NodeOverview.node:type_name -> stet.v1.Node
-	1,  // 4: stet.v1.NodeOverview.risk:type_name -> stet.v1.Risk
-	4,  // 5: stet.v1.OverviewResponse.states:type_name -> stet.v1.OverviewResponse.StatesEntry
-	1,  // 6: stet.v1.OverviewResponse.risk:type_name -> stet.v1.Risk
-	8,  // 7: stet.v1.OverviewResponse.actors:type_name -> stet.v1.Actor
-	2,  // 8: stet.v1.OverviewResponse.nodes:type_name -> stet.v1.NodeOverview
-	5,  // 9: stet.v1.OverviewResponse.zone_memory_missing_bytes:type_name -> stet.v1.OverviewResponse.ZoneMemoryMissingBytesEntry
-	0,  // 10: stet.v1.OverviewService.Overview:input_type -> stet.v1.OverviewRequest
-	3,  // 11: stet.v1.OverviewService.Overview:output_type -> stet.v1.OverviewResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 1: stet.v1.Risk.most_at_risk:type_name -> google.protobuf.Duration
+	6,  // 2: stet.v1.Risk.oldest:type_name -> google.protobuf.Duration
+	6,  // 3: stet.v1.Risk.pause:type_name -> google.protobuf.Duration
+	7,  // 4: stet.v1.NodeOverview.node:type_name -> stet.v1.Node
+	1,  // 5: stet.v1.NodeOverview.risk:type_name -> stet.v1.Risk
+	4,  // 6: stet.v1.OverviewResponse.states:type_name -> stet.v1.OverviewResponse.StatesEntry
+	1,  // 7: stet.v1.OverviewResponse.risk:type_name -> stet.v1.Risk
+	8,  // 8: stet.v1.OverviewResponse.actors:type_name -> stet.v1.Actor
+	2,  // 9: stet.v1.OverviewResponse.nodes:type_name -> stet.v1.NodeOverview
+	5,  // 10: stet.v1.OverviewResponse.zone_memory_missing_bytes:type_name -> stet.v1.OverviewResponse.ZoneMemoryMissingBytesEntry
+	0,  // 11: stet.v1.OverviewService.Overview:input_type -> stet.v1.OverviewRequest
+	3,  // 12: stet.v1.OverviewService.Overview:output_type -> stet.v1.OverviewResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_overview_proto_init() }

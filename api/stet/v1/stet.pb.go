@@ -285,6 +285,8 @@ type Actor struct {
 	CheckpointAgeEstimated bool `protobuf:"varint,71,opt,name=checkpoint_age_estimated,json=checkpointAgeEstimated,proto3" json:"checkpoint_age_estimated,omitempty"`
 	// The time since a later cut that is not saved, and that its follower would commit if its worker died. Unset if there is none.
 	FollowerAge *durationpb.Duration `protobuf:"bytes,85,opt,name=follower_age,json=followerAge,proto3" json:"follower_age,omitempty"`
+	// The worker that keeps a copy of it, and is the first choice if its own dies. Empty if there is none.
+	Follower string `protobuf:"bytes,86,opt,name=follower,proto3" json:"follower,omitempty"`
 	// Why the last checkpoint or start failed. Empty after a success.
 	LastError string `protobuf:"bytes,10,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The lasting URL of each published port.
@@ -422,6 +424,13 @@ func (x *Actor) GetFollowerAge() *durationpb.Duration {
 		return x.FollowerAge
 	}
 	return nil
+}
+
+func (x *Actor) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
 }
 
 func (x *Actor) GetLastError() string {
@@ -5118,7 +5127,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xd1\b\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xed\b\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -5132,7 +5141,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\rrestored_from\x18\b \x01(\x04R\frestoredFrom\x12@\n" +
 	"\x0echeckpoint_age\x18\t \x01(\v2\x19.google.protobuf.DurationR\rcheckpointAge\x128\n" +
 	"\x18checkpoint_age_estimated\x18G \x01(\bR\x16checkpointAgeEstimated\x12<\n" +
-	"\ffollower_age\x18U \x01(\v2\x19.google.protobuf.DurationR\vfollowerAge\x12\x1d\n" +
+	"\ffollower_age\x18U \x01(\v2\x19.google.protobuf.DurationR\vfollowerAge\x12\x1a\n" +
+	"\bfollower\x18V \x01(\tR\bfollower\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\n" +
 	" \x01(\tR\tlastError\x12,\n" +

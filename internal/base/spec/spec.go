@@ -40,7 +40,7 @@ type Actor struct {
 	Ports []int    `json:"ports,omitempty"`
 	// Interval is the age that its last checkpoint may reach, or Never.
 	Interval time.Duration `json:"interval"`
-	// Sooner lets its worker keep that checkpoint younger. An older release drops it, which costs only that.
+	// Sooner says that the user has left the interval to Stet. Its cuts may then come sooner, and its commits later while its follower takes those cuts.
 	Sooner bool  `json:"sooner,omitempty"`
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`

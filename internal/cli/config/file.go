@@ -57,6 +57,8 @@ type File struct {
 	Zone    string  `yaml:"zone,omitempty" for:"store worker" help:"name of the zone or rack whose nodes may fail together"`
 	Reserve Percent `yaml:"reserve,omitempty" for:"controller" help:"share of each worker's memory that new actors leave for failovers and drains (default 5%)"`
 
+	FollowerZone string `yaml:"follower-zone,omitempty" for:"controller" help:"whether an actor's follower is in its own zone: same or other (default: other on Stet's own store, and same on any other)"`
+
 	EtcdEndpoints []string `yaml:"etcd-endpoints,omitempty" for:"controller" help:"URLs of your own etcd, in place of the embedded one"`
 	EtcdCert      string   `yaml:"etcd-cert,omitempty" for:"controller" help:"file with the client certificate for that etcd"`
 	EtcdKey       string   `yaml:"etcd-key,omitempty" for:"controller" help:"file with its key"`

@@ -42,6 +42,10 @@ func (f File) Controller() (controller.Config, error) {
 	if c.Keys, err = parseKeys("cluster-keys", f.ClusterKeys); err != nil {
 		return c, err
 	}
+	if !slices.Contains([]string{"", "same", "other"}, f.FollowerZone) {
+		return c, fmt.Errorf("follower-zone: invalid value %.40q: write same or other", f.FollowerZone)
+	}
+	c.NearFollowers = f.FollowerZone == "same" || f.FollowerZone == "" && !c.OwnStore()
 	if f.S3Size != 0 && c.OwnStore() {
 		return c, errors.New("s3-size is for another maker's service: leave it out, as Stet's own store knows its room")
 	}

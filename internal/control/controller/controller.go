@@ -59,6 +59,8 @@ type Config struct {
 	StoreSize int64
 	// Reserve is the percentage of each worker's memory that new actors leave free. 0 means the default.
 	Reserve int
+	// NearFollowers puts each actor's follower in its own zone, and not in another.
+	NearFollowers bool
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
 	// AsS3 has those nodes treated as another maker's service, though they are listed.
@@ -151,7 +153,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		leader: leader.Config{
 			Name: config.Name, Advertise: config.Advertise, Store: store, Repo: repo, Clients: clients, Voter: voter, Revocations: revocations,
 			StoreKey: pki.StoreKey{Access: config.Store.AccessKey, Secret: config.Store.SecretKey}, Reserve: config.Reserve, Keys: keys,
-			OwnStore: config.OwnStore(),
+			OwnStore: config.OwnStore(), NearFollowers: config.NearFollowers,
 		},
 		service: service.Config{
 			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,

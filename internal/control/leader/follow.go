@@ -17,7 +17,7 @@ import (
 // Workers are told whom to follow one after another, at a pace that gives each so long, within these bounds for a round.
 const followEach, followSoonest, followLatest = 30 * time.Millisecond, 2 * time.Second, time.Minute
 
-// followLook is how soon a round notices that a hot actor has lost its follower.
+// followLook is how soon a round notices that an actor which is ahead of the store has lost its follower.
 const followLook = 250 * time.Millisecond
 
 // tellFollowers returns when the term ends.
@@ -30,7 +30,7 @@ func (d dispatcher) tellFollowers() {
 	}
 }
 
-// followRound tells each worker once, and those at once whose hot actors get another follower meanwhile.
+// followRound tells each worker once, and those at once whose actors get another follower meanwhile.
 func (d dispatcher) followRound() {
 	var lists map[string]*placement.FollowList
 	tell := func(address string) {
@@ -66,7 +66,7 @@ func (d dispatcher) followRound() {
 }
 
 func (d dispatcher) tellFollower(address string, list *placement.FollowList) error {
-	req := &v1.FollowRequest{Ids: list.IDs, Followers: list.Followers, Keys: d.ringsOf(list.Mirrored)}
+	req := &v1.FollowRequest{Ids: list.IDs, Followers: list.Followers, Keys: d.ringsOf(list.Mirrored), BilledStore: !d.t.config.OwnStore}
 	ctx, cancel := context.WithTimeout(d.t.ctx, followSoonest)
 	defer cancel()
 	_, err := d.t.config.Clients.Worker(address).Follow(ctx, connect.NewRequest(req))

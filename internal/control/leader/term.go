@@ -66,6 +66,8 @@ type Config struct {
 	Vouched uint64
 	// Reserve is [placement.Config.Reserve].
 	Reserve int
+	// NearFollowers is [placement.Config.NearFollowers].
+	NearFollowers bool
 }
 
 // A Term is one controller's time as the leader. It does the scheduler's I/O. Goroutines may share it.
@@ -137,7 +139,10 @@ func New(ctx context.Context, config Config) (*Term, error) {
 	t := &Term{
 		config: config, ctx: ctx, start: time.Now(), complete: x.Complete, watchedFrom: x.WatchedFrom, indexVersion: x.Version,
 		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
-		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Reserve: config.Reserve, Seed: rand.Uint64()}),
+		sched: placement.New(0, placement.Config{
+			Index: x.Index, Missing: missingFeatures(), Processor: processorKinds(), Usual: usualNeeds(), Seed: rand.Uint64(),
+			Reserve: config.Reserve, BilledStore: !config.OwnStore, NearFollowers: config.NearFollowers,
+		}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}

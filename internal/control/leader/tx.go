@@ -37,6 +37,9 @@ func (t *Term) Actor(id string) (v placement.View, ok bool) {
 // Actor returns the one with an ID.
 func (s State) Actor(id string) (placement.View, bool) { return s.t.sched.View(s.now, id) }
 
+// Follower returns the name of the worker that follows the running actor with an ID, or "".
+func (s State) Follower(id string) string { return s.t.sched.Follower(s.now, id) }
+
 // Named returns the actor with a qualified name.
 func (s State) Named(name string) (placement.View, bool) { return s.Actor(s.t.sched.Lookup(name)) }
 

@@ -68,7 +68,7 @@ type Record struct {
 	Growth int64 `json:"growth,omitempty"`
 	// Extra is the bytes that restores have added to its limit on memory. They count against its tenant's quota.
 	Extra int64 `json:"extra,omitempty"`
-	// Follower names the one that it was given when it was last hot.
+	// Follower names the one that it was given when it was last busy.
 	Follower string `json:"follower,omitempty"`
 	// CutHolder names the worker that was last reported to have a provisional cut of it.
 	CutHolder string `json:"cut_holder,omitempty"`
@@ -131,7 +131,7 @@ type actor struct {
 	// epoch is the highest seen.
 	epoch        uint64
 	memory, disk int64
-	hot          bool
+	hot, busy    bool
 	// needs is from the last report of its instance.
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.

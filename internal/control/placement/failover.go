@@ -4,7 +4,7 @@ import "time"
 
 // failovers decides which worker takes an actor over, and gets that worker ready. It does no I/O, and has four jobs:
 //
-//   - follow.go chooses each actor's follower;
+//   - follow.go and deal.go choose each actor's follower;
 //   - salvage.go keeps the head for the worker that holds the newest cut;
 //   - standby.go keeps a frozen copy while the actor's worker is silent;
 //   - race.go gives a start that lags a rival.
@@ -12,8 +12,11 @@ import "time"
 // The scheduler owns actors, workers and leases, and sends every Start. See journal/failover-states.md.
 type failovers struct {
 	s *Scheduler
-	// named counts the hot actors that each worker was last given to follow.
-	named map[*node]int
+	// billed and near are [Config.BilledStore] and [Config.NearFollowers].
+	billed, near bool
+	// fed has the followers that were being sent cuts at the last round, and hotIsSlow says that one of a hot actor has since been reported slow.
+	fed       map[*node]bool
+	hotIsSlow bool
 	// coverDebt is when all the silences that got standbys will have been forgiven.
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
@@ -22,14 +25,17 @@ type failovers struct {
 	lagging ration
 }
 
-func newFailovers(s *Scheduler) *failovers {
-	return &failovers{s: s, unwanted: map[uint64]Command{}}
+func newFailovers(s *Scheduler, c Config) *failovers {
+	return &failovers{s: s, billed: c.BilledStore, near: c.NearFollowers, unwanted: map[uint64]Command{}}
 }
 
 // A failover is one actor's part of [failovers]. A new leader begins with the zero value.
 type failover struct {
 	cut     cutState
 	cutWait cutWait
+	slow    slowFollowers
+	// settlesAt is 0 unless the actor is busy. From then on it may be dealt another follower.
+	settlesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.
 	standby *standby
 	// failedOver says that the actor's last Start replaced an instance whose lease had ended.
@@ -53,8 +59,8 @@ func (f *failover) ran() { f.cutWait = cutWait{} }
 // hasStandby reports whether a worker has, or is making, a frozen copy.
 func (f *failover) hasStandby() bool { return f.standby != nil && !f.standby.failed() }
 
-// Followers visits every actor and names the followers of the hot ones. It leaves the rest of the work to [Followers.Lists].
+// Followers visits every actor and names the followers of the busy ones. It leaves the rest of the work to [Followers.Lists].
 func (s *Scheduler) Followers() Followers { return s.failovers.followers() }
 
-// FollowerLost reports whether a hot actor needs another follower than the last call of [Scheduler.Followers] has named.
+// FollowerLost reports whether an actor that is ahead of the store needs another follower than the last call of [Scheduler.Followers] gave it.
 func (s *Scheduler) FollowerLost() bool { return s.failovers.followerLost() }

@@ -1,17 +1,19 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/stet-run/stet/internal/base/version"
 )
 
 // An actor's follower is the worker that keeps a copy of its packs, and is the first choice if its own worker dies.
 // It is found by rendezvous hashing, so a new leader finds the same one, and a worker that joins or leaves changes only
-// its own share. A hot actor sends its follower too much to leave that to chance, so its record names one.
-// Nothing depends on it but speed. See journal/followers.md and journal/lost-zone.md.
+// its own share. A busy actor's is too important to leave to chance, so its record names one, which deal.go chooses.
+// No acknowledged work depends on it. See journal/followers.md, journal/lost-zone.md and journal/followers-on-s3.md.
 
 // Followers is what decides each actor's follower, at one moment. It shares nothing with the scheduler.
 type Followers struct {
@@ -24,33 +26,50 @@ type candidate struct {
 	hash                     uint64
 	node                     *node
 	address, processor, zone string
+	// version is 0 until this leader has heard the worker.
+	version version.Version
 }
 
 type followed struct {
 	id string
 	on candidate
-	// named is the worker that its record names, if any.
+	// named is the worker that its record names, if any, and slow has those that have failed to keep up with it.
 	named *node
-	// renamed says that it has only just been named.
-	renamed bool
+	slow  []*node
+	// holder is the address of the worker that has a cut which the store lacks, if any.
+	holder string
+	// near says that a follower in its own zone is best.
+	near bool
+	// urgent says that its owner may be sending cuts to a worker which is no longer its follower.
+	urgent bool
 	// mirrored says that it is hot or has many files.
 	mirrored bool
 }
 
-// manyFiles is the bytes from which an actor's files take seconds to load.
-const manyFiles = 1 << 30
+const (
+	// manyFiles is the bytes from which an actor's files take seconds to load.
+	manyFiles = 1 << 30
+	// An interval over longestFollowed says that seconds do not count.
+	longestFollowed = 2 * time.Minute
+)
 
 func (n *node) candidate() candidate {
 	if n == nil {
 		return candidate{}
 	}
-	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone}
+	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone, n.Version}
 }
 
-// wantsFollower leaves out an actor whose cadence says that requests cost money, or that seconds do not count.
-func (a *actor) wantsFollower() bool { return a.Spec.Sooner }
+// like reports whether two workers take each other's cuts.
+func (w *candidate) like(other *candidate) bool {
+	return w.version == other.version || w.version == 0 || other.version == 0
+}
 
-// mayFollow includes workers that are silent, next in line or of an older release. To leave those out would move many copies for a short while.
+func (a *actor) wantsFollower() bool {
+	return a.Spec.Sooner || a.Spec.Interval > 0 && a.Spec.Interval <= longestFollowed
+}
+
+// mayFollow includes workers that are silent or next in line. To leave those out would move many copies for a short while.
 func (n *node) mayFollow() bool {
 	return len(n.tenures) > 0 && n.Address != "" && !n.draining() && !n.sick
 }
@@ -64,8 +83,16 @@ func (fo *failovers) candidates() (all []candidate) {
 	return all
 }
 
-// The ranks of a follower add up. One that may be unable to run the actor is worth less than one that may fail with it.
-const otherWorker, otherZone, sameProcessor = 1, 2, 4
+// The ranks of a follower add up, and each outweighs all before it. One of another version takes no cut at all, and a slow one takes
+// them late. One with another processor may be unable to run the actor.
+const (
+	otherWorker = 1 << iota
+	rightZone
+	sameProcessor
+	keepsUp
+	likeVersion
+	idealRank = 1<<iota - 1
+)
 
 // rank is 0 for the actor's own worker.
 func (f *followed) rank(w *candidate) int {
@@ -73,11 +100,17 @@ func (f *followed) rank(w *candidate) int {
 		return 0
 	}
 	rank := otherWorker
-	if w.zone == "" || w.zone != f.on.zone {
-		rank += otherZone
+	if same := w.zone == f.on.zone; same == f.near || same && w.zone == "" {
+		rank += rightZone
 	}
 	if w.processor == f.on.processor {
 		rank += sameProcessor
+	}
+	if !slices.Contains(f.slow, w.node) {
+		rank += keepsUp
+	}
+	if w.like(&f.on) {
+		rank += likeVersion
 	}
 	return rank
 }
@@ -85,7 +118,7 @@ func (f *followed) rank(w *candidate) int {
 // choose returns the follower among workers, or the zero value if there is none. Of those with the highest rank it takes
 // the ones with the least excess, if that is not nil, and of them the named one, or else the one with the highest hash.
 func (f *followed) choose(workers []candidate, excess func(*node) int) (best candidate) {
-	const ideal = (otherWorker + otherZone + sameProcessor) << 32
+	const ideal = idealRank << 32
 	var highest uint64
 	hash, most := xxhash.Sum64String(f.id), 1
 	for i := range workers {
@@ -98,7 +131,7 @@ func (f *followed) choose(workers []candidate, excess func(*node) int) (best can
 			continue
 		}
 		worth := f.rank(w) << 32
-		if excess != nil {
+		if excess != nil && worth >= most {
 			worth -= excess(w.node)
 		}
 		if worth > most || worth == most && score >= highest {
@@ -109,7 +142,7 @@ func (f *followed) choose(workers []candidate, excess func(*node) int) (best can
 }
 
 func (fo *failovers) followed(a *actor, on *node) followed {
-	return followed{id: a.ID, on: on.candidate(), named: fo.s.nodes[a.Follower]}
+	return followed{id: a.ID, on: on.candidate(), named: fo.s.nodes[a.Follower], slow: a.failover.slow.replaced, near: fo.near}
 }
 
 // follower returns that of an actor which runs, or last ran, on a worker. It may be nil.
@@ -123,6 +156,17 @@ func (fo *failovers) follower(a *actor, on *node) *node {
 	}
 	fleet.followers = fo.candidates()
 	return f.choose(fleet.followers, nil).node
+}
+
+// Follower returns the name of a running actor's follower, or "".
+func (s *Scheduler) Follower(now time.Duration, id string) string {
+	s.now = now
+	if a := s.actors[id]; a != nil && a.at != nil {
+		if n := s.failovers.follower(a, a.at.node); n != nil {
+			return n.Name
+		}
+	}
+	return ""
 }
 
 // prefer has an actor that has lost the worker from go to its follower. That of a hot one has what would take longest to fetch.
@@ -144,55 +188,45 @@ func (fo *failovers) needToMove(a *actor) need {
 	return need
 }
 
-// nameFollowers gives each worker about as many hot actors to follow. One that has an actor already keeps one more than its share.
-// It returns the actors that have a new one.
-func (fo *failovers) nameFollowers(hot []*actor, workers []candidate) map[*actor]bool {
-	renamed := map[*actor]bool{}
-	fo.named = map[*node]int{}
-	slices.SortFunc(hot, func(a, b *actor) int { return cmp.Or(cmp.Compare(b.Follower, a.Follower), cmp.Compare(a.ID, b.ID)) })
-	share, load := (len(hot)-1)/max(len(workers), 1)+1, fo.named
-	for _, a := range hot {
-		f, slots := fo.followed(a, a.at.node), a.slots()
-		n := f.choose(workers, func(n *node) int {
-			switch {
-			case n.clashes(slots) > 0: // A failover would pass it over.
-				return len(hot)
-			case n == f.named:
-				return max(0, load[n]-share)
-			}
-			return max(0, load[n]+1-share)
-		}).node
-		if load[n]++; n != nil && n != f.named {
-			a.Follower, renamed[a] = n.Name, true
-			fo.s.save(a)
-		}
-	}
-	return renamed
-}
-
 func (fo *failovers) followerLost() bool {
-	for n := range fo.named {
-		if n != nil && !n.mayFollow() {
+	for n := range fo.fed {
+		if !n.mayFollow() {
 			return true
 		}
 	}
-	return false
+	return fo.hotIsSlow
 }
 
 func (fo *failovers) followers() Followers {
-	var all, hot []*actor
+	var all, busy []*actor
 	for _, a := range fo.s.actors {
-		if a.at != nil && a.wantsFollower() {
-			if all = append(all, a); a.hot {
-				hot = append(hot, a)
-			}
+		if a.at == nil || !a.wantsFollower() {
+			continue
+		}
+		all = append(all, a)
+		if a.failover.noteBusy(fo.s.now, a.hot || a.busy) {
+			busy = append(busy, a)
 		}
 	}
 	f := Followers{fo.candidates(), make([]followed, len(all))}
-	renamed := fo.nameFollowers(hot, f.workers)
+	fo.fed, fo.hotIsSlow = map[*node]bool{}, false
+	// Where all are in one zone, the ranks' order is the same either way, and searches end sooner if the ideal is found.
+	near := fo.near || !slices.ContainsFunc(f.workers, func(w candidate) bool { return w.zone != f.workers[0].zone })
+	changed := fo.replaceSlow(all)
+	fo.deal(busy, f.workers, near, changed)
 	for i, a := range all {
-		f.actors[i] = fo.followed(a, a.at.node)
-		f.actors[i].renamed, f.actors[i].mirrored = renamed[a], a.hot || a.disk > manyFiles
+		entry := fo.followed(a, a.at.node)
+		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles
+		if n := entry.named; a.hot && n != nil && n.mayFollow() {
+			fo.fed[n] = true
+		}
+		if n := fo.s.nodes[a.CutHolder]; n != nil && a.failover.cut == cutHeld {
+			entry.holder, entry.urgent = n.Address, entry.urgent || !n.mayFollow()
+			if n.mayFollow() {
+				fo.fed[n] = true
+			}
+		}
+		f.actors[i] = entry
 	}
 	return f
 }
@@ -201,9 +235,9 @@ func (fo *failovers) followers() Followers {
 type FollowList struct {
 	// IDs are the actors that it follows. It may keep the files of those in Mirrored decoded, and so needs their keys.
 	IDs, Mirrored []string
-	// Followers has the address of the follower of each of its own actors.
+	// Followers has the address of the follower of each of its own actors, unless that is of another version.
 	Followers map[string]string
-	// Urgent says that a hot one may be sending its cuts to a worker which would no longer take it over.
+	// Urgent says that one of them may be sending its cuts to a worker which would no longer take it over.
 	Urgent bool
 }
 
@@ -221,12 +255,21 @@ func (f Followers) Lists() map[string]*FollowList {
 	}
 	for _, a := range f.actors {
 		owner := listOf(a.on)
-		owner.Urgent = owner.Urgent || a.renamed
-		if w := a.choose(f.workers, nil); w.node != nil {
-			listOf(w).IDs, owner.Followers[a.id] = append(listOf(w).IDs, a.id), w.address
-			if a.mirrored {
-				listOf(w).Mirrored = append(listOf(w).Mirrored, a.id)
-			}
+		owner.Urgent = owner.Urgent || a.urgent
+		w := a.choose(f.workers, nil)
+		if holder := lists[a.holder]; holder != nil && a.holder != w.address && a.holder != a.on.address {
+			holder.IDs = append(holder.IDs, a.id) // It keeps its cut until the next follower has one.
+		}
+		if w.node == nil {
+			continue
+		}
+		follower := listOf(w)
+		follower.IDs = append(follower.IDs, a.id)
+		if a.mirrored {
+			follower.Mirrored = append(follower.Mirrored, a.id)
+		}
+		if w.like(&a.on) {
+			owner.Followers[a.id] = w.address
 		}
 	}
 	return lists

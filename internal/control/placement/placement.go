@@ -38,7 +38,11 @@ type Config struct {
 	Usual func(features string) string
 	// Reserve is the percentage of each worker's memory that new actors leave for those that fail over or move. 0 means 5.
 	Reserve int
-	Seed    uint64
+	// BilledStore says that the store is another maker's. Every actor that changes is then ahead of it for most of the time.
+	BilledStore bool
+	// NearFollowers puts each follower in its actor's zone, and not in another.
+	NearFollowers bool
+	Seed          uint64
 }
 
 // An Index is what outlasts a term.
@@ -163,7 +167,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		noRoom:  map[kind]noRoom{},
 		bound:   map[*actor]lease.Owner{},
 	}
-	s.failovers = newFailovers(s)
+	s.failovers = newFailovers(s, config)
 	s.grantor.Spare, s.grantor.Strained = s.spare, s.strained
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r

@@ -70,6 +70,10 @@ type Instance struct {
 	Needs string
 	// CutHolder is the address of the worker that has its newest provisional cut, while the store lacks that.
 	CutHolder string
+	// SlowFollower is the address of its follower, if that has long failed to keep up.
+	SlowFollower string
+	// Busy says that it has changed as much as a typical actor of late.
+	Busy bool
 	// Unrun says of a spent epoch that it never ran.
 	Unrun bool
 
@@ -165,7 +169,7 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 		a.head = nil
 		s.touch(a)
 	}
-	a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
+	a.epoch, a.memory, a.disk, a.busy = in.Epoch, in.Memory, in.Disk, in.Busy
 	s.locate(a, t)
 	a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
 	if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {
@@ -174,5 +178,6 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 	}
 	s.noteStuck(a, stuck)
 	s.failovers.noteCutHolder(a, in.CutHolder)
+	s.failovers.noteSlow(a, in.SlowFollower)
 	return true
 }

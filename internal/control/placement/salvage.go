@@ -47,10 +47,10 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 }
 
 // cutHolder returns the living worker that may have a cut which the store lacks, or nil.
-// A hot actor's follower counts even if no cut is reported: the owner's last report may be older than the cut.
+// A hot actor's follower, and on a billed store any actor's last holder, counts even if no cut is reported: the owner's last report may be older than the cut.
 func (fo *failovers) cutHolder(a *actor) *node {
 	n := fo.s.nodes[a.CutHolder]
-	if a.failover.cut == cutStored {
+	if a.failover.cut == cutStored && !fo.billed {
 		n = nil
 	}
 	if n == nil && a.hot {

@@ -28,10 +28,8 @@ import (
 
 // A createService makes actors, new or as forks.
 type createService struct {
-	term *leader.Term
-	repo *snapshot.Repo
-	// ownStore says that the store is Stet's.
-	ownStore       bool
+	term           *leader.Term
+	repo           *snapshot.Repo
 	checkIndexRoom func() error
 	describer      describeService
 	losses         lossFinder
@@ -98,8 +96,7 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.DurableReplies || s.DurableConnections, DurableConnections: s.DurableConnections,
 		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
-		// Another maker's store charges for each request.
-		Sooner: s.GetInterval().AsDuration() == 0 && svc.ownStore,
+		Sooner: s.GetInterval().AsDuration() == 0,
 	}.WithDefaults()
 	actor.Ports = withPorts(nil, s.Ports)
 	if s.Outbound != nil {

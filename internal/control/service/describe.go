@@ -137,6 +137,11 @@ func (svc describeService) describe(ctx context.Context, views ...placement.View
 			byWorker[v.Address][v.ID] = actors[i]
 		}
 	}
+	svc.term.Read(func(s leader.State) {
+		for _, a := range actors {
+			a.Follower = s.Follower(a.Id)
+		}
+	})
 	var group errgroup.Group
 	for address, actors := range byWorker {
 		group.Go(func() error { svc.addStatus(ctx, address, actors); return nil })

@@ -71,7 +71,6 @@ func (svc exportService) importOnce(ctx context.Context, try *request.Attempt, r
 	if im.Room == math.MaxInt64 && !im.AddsImage() {
 		end()
 	}
-	actor.Sooner = actor.Sooner && svc.creator.ownStore
 	actor.Lifetime = 0 // What has been brought back from a backup must not remove itself.
 	return svc.creator.create(ctx, try, actor, creation{requestID: req.RequestId}, func(id string, actor spec.Actor) error {
 		defer end()

@@ -100,7 +100,7 @@ func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error
 		case a.GenerationUnknown:
 			res.Uncounted++
 		default:
-			res.Risk = status.Add(res.Risk, &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge})
+			res.Risk = status.Add(res.Risk, status.RiskOf(a))
 		}
 	}
 	return res, ctx.Err()

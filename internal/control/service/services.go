@@ -114,7 +114,7 @@ func Start(t *leader.Term, config Config) *Services {
 	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
-	creator := createService{t, repo, config.OwnStore, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
+	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()

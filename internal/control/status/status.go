@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -16,15 +17,29 @@ import (
 // MaxActors bounds the actors that an overview names.
 const MaxActors = 50
 
+// RiskOf returns the risk of one actor.
+func RiskOf(a *v1.Actor) *v1.Risk {
+	return &v1.Risk{Unsaved: exposed(a), MostAtRisk: exposed(a), Oldest: a.CheckpointAge, Pause: a.Usage.GetLastPause()}
+}
+
+// exposed returns what an actor would lose if only its worker died.
+func exposed(a *v1.Actor) *durationpb.Duration { return cmp.Or(a.FollowerAge, a.CheckpointAge) }
+
 // Add returns the risk of two groups of actors together. Either may be nil.
 func Add(a, b *v1.Risk) *v1.Risk {
 	return &v1.Risk{
 		Unsaved:      durationpb.New(a.GetUnsaved().AsDuration() + b.GetUnsaved().AsDuration()),
+		MostAtRisk:   durationpb.New(max(mostAtRisk(a), mostAtRisk(b))),
 		Oldest:       durationpb.New(max(a.GetOldest().AsDuration(), b.GetOldest().AsDuration())),
 		Pause:        durationpb.New(max(a.GetPause().AsDuration(), b.GetPause().AsDuration())),
 		Blocked:      a.GetBlocked() + b.GetBlocked(),
 		Unrestorable: a.GetUnrestorable() + b.GetUnrestorable(),
 	}
+}
+
+// mostAtRisk also serves for a worker of version 6, which tells only of commits.
+func mostAtRisk(r *v1.Risk) time.Duration {
+	return cmp.Or(r.GetMostAtRisk(), r.GetOldest()).AsDuration()
 }
 
 // AtRisk says how much work could be lost.
@@ -58,7 +73,7 @@ func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 func Worst(actors []*v1.Actor) []*v1.Actor {
 	troubled := func(a *v1.Actor) int { return min(len(Problem(a)), 1) }
 	slices.SortFunc(actors, func(a, b *v1.Actor) int {
-		return cmp.Or(troubled(b)-troubled(a), cmp.Compare(b.CheckpointAge.AsDuration(), a.CheckpointAge.AsDuration()), cmp.Compare(a.Id, b.Id))
+		return cmp.Or(troubled(b)-troubled(a), cmp.Compare(exposed(b).AsDuration(), exposed(a).AsDuration()), cmp.Compare(a.Id, b.Id))
 	})
 	return actors[:min(len(actors), MaxActors)]
 }

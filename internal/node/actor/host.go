@@ -84,8 +84,6 @@ type Config struct {
 	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64
-	// Rates space the routine commits of followed actors.
-	Rates sched.Rates
 	// AdmitLabel, if not nil, may refuse a label that an actor asks for by itself.
 	AdmitLabel func(ctx context.Context, actor string) error
 	// Sweep, if not nil, sweeps an actor where the store does not let this node.
@@ -146,7 +144,7 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares, Rates: config.Rates})
+	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(blob.Metered(store)).WithLinks(scheduler.Uploads, scheduler.Fetches).WithSweeper(config.Sweep).WithVersion(config.Version).WithKeys(config.Keys),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,

@@ -47,6 +47,9 @@ func (s *Scheduler) Restoring() (done func()) {
 	return sync.OnceFunc(func() { s.update(func(time.Time) { s.plan.Restoring(-1) }) })
 }
 
+// SetRates is [Plan.SetRates].
+func (s *Scheduler) SetRates(r Rates) { s.update(func(time.Time) { s.plan.SetRates(r) }) }
+
 // Storm is [Plan.Storm].
 func (s *Scheduler) Storm(until time.Time) { s.update(func(time.Time) { s.plan.Storm(until) }) }
 

@@ -13,7 +13,34 @@ const (
 	unsavedSamples, unsavedRate = 15, 50 << 20
 	// unsavedSlack is the age beyond its interval from which that is overdue. A hot actor's grows old on a sound worker too.
 	unsavedSlack = 30 * time.Second
+	// A follower is slow once it has not been sound for slowSamples seconds and the time that the actor's memory takes at
+	// followerRate bytes a second, in which a new one catches up.
+	slowSamples, followerRate = 5, 200 << 20
 )
+
+// A followerWatch tells when an actor is better off with another follower.
+type followerWatch struct {
+	address string
+	// late rises by two for each sample at which the follower is not sound and falls by one for each other, so that one which catches up for moments still counts.
+	late int64
+}
+
+// sample returns the address of the follower if that is slow, and otherwise "".
+func (f *followerWatch) sample(s actor.Status) string {
+	enough := 2 * (slowSamples + s.Memory/followerRate)
+	switch s.SlowFollower {
+	case "":
+		f.late = max(f.late-1, 0)
+	case f.address:
+		f.late = min(f.late+2, enough+slowSamples)
+	default:
+		*f = followerWatch{s.SlowFollower, 2}
+	}
+	if f.late < enough {
+		return ""
+	}
+	return f.address
+}
 
 // A loadWatch tells when the memory of a worker's restored actors comes in so slowly that they are better off elsewhere.
 type loadWatch struct {

@@ -124,6 +124,10 @@ func (s orders) Follow(ctx context.Context, req *connect.Request[v1.FollowReques
 			return nil, err
 		}
 	}
+	s.worker.billedStore.Store(req.Msg.BilledStore)
+	if host := s.worker.actors(); host != nil {
+		host.SetBilledStore(req.Msg.BilledStore)
+	}
 	s.worker.host.Follow(req.Msg.Ids)
 	s.setFollowers(req.Msg.Followers)
 	return connect.NewResponse(&v1.FollowResponse{}), nil

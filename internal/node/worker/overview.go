@@ -40,7 +40,7 @@ func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewReq
 		}
 		a := w.describe(r)
 		a.Name, a.State, a.Node = r.Spec().Name, "running", w.Name
-		risk := &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge, Pause: a.Usage.LastPause}
+		risk := status.RiskOf(a)
 		if a.LastError != "" {
 			risk.Blocked = 1
 		}

@@ -32,6 +32,8 @@ type load struct {
 	cpu                      float64
 	hot                      *bool
 	needs, cutHolder         string
+	slowFollower             string
+	busy                     bool
 	starved, crawls, unsaved bool
 }
 
@@ -46,7 +48,10 @@ type usage struct {
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed time.Time
 	// overdue counts the samples in a row at which its checkpoint was.
-	overdue int64
+	overdue  int64
+	follower followerWatch
+	// rate is a running average of the bytes that it changes in a second.
+	rate    float64
 	sampled time.Time
 	counted time.Time // when checkpoints last rose
 }
@@ -74,12 +79,23 @@ const starvation = 10 * time.Second
 
 // heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
 // It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
-// So is one whose follower is ahead of the store, since it must fail over to that.
-func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
+// So is one whose follower is ahead of the store, unless that is billed, where every actor's is.
+func (u *usage) heat(s actor.Status, interval time.Duration, billed bool) (hot, known bool) {
 	if u.checkpoints == 0 || s.Cuts == u.checkpoints {
 		return false, false
 	}
-	return s.CutHolder != "" || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
+	return s.CutHolder != "" && !billed || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
+}
+
+// An actor is busy from when it changes busyRate bytes a second, on average over about busySamples seconds, until it changes half as many.
+const busyRate, busySamples = 1 << 20, 30
+
+// isBusy takes a sample. It leaves out the first cut, which may be a full one.
+func (u *usage) isBusy(s actor.Status) bool {
+	if u.checkpoints > 0 {
+		u.rate += (float64(s.ChangedBytes-u.changed) - u.rate) / busySamples
+	}
+	return u.rate > busyRate || u.busy && u.rate > busyRate/2
 }
 
 // An entry is all that a report says of an instance.
@@ -112,6 +128,7 @@ func (w *worker) reportLocked() *v1.Report {
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
 			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra), CutHolder: r.usage.cutHolder,
+			SlowFollower: r.usage.slowFollower, Busy: r.usage.busy,
 		})
 	}
 	for _, e := range state.Standbys {
@@ -176,12 +193,16 @@ func (w *worker) watchUsage() error {
 				interval, u.counted = min(interval, now.Sub(u.counted)/time.Duration(count)), now
 				w.pauses.Observe(s.LastPause.Seconds())
 			}
-			if hot, known := u.heat(s, interval); known && (u.hot == nil || *u.hot != hot) {
+			if hot, known := u.heat(s, interval, w.billedStore.Load()); known && (u.hot == nil || *u.hot != hot) {
 				u.hot = &hot
 				w.version++
 			}
 			if s.Needs != u.needs || s.CutHolder != u.cutHolder {
 				u.needs, u.cutHolder = s.Needs, s.CutHolder
+				w.version++
+			}
+			if busy, slow := u.isBusy(s), u.follower.sample(s); busy != u.busy || slow != u.slowFollower {
+				u.busy, u.slowFollower = busy, slow
 				w.version++
 			}
 			if !s.Waiting || !w.storeAway.Load() {

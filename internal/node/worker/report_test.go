@@ -19,7 +19,7 @@ func TestHeat(t *testing.T) {
 		"typical":                 {usage{checkpoints: 1, changed: 1000 * mib}, actor.Status{Cuts: 2, ChangedBytes: 1025 * mib}, false, true},
 		"hot":                     {usage{checkpoints: 1, changed: 1000 * mib}, actor.Status{Cuts: 2, ChangedBytes: 1200 * mib}, true, true},
 	} {
-		if hot, known := c.before.heat(c.now, 5*time.Second); hot != c.hot || known != c.known {
+		if hot, known := c.before.heat(c.now, 5*time.Second, false); hot != c.hot || known != c.known {
 			t.Errorf("%s: hot %v, known %v", name, hot, known)
 		}
 	}

@@ -124,6 +124,8 @@ type worker struct {
 	memory    atomic.Pointer[memory]
 	health    atomic.Pointer[health]
 	storeAway atomic.Bool
+	// billedStore is as the leader has last said.
+	billedStore atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	pauses           prometheus.Histogram

@@ -157,6 +157,7 @@ func (c *Cluster) JSON(v any, args ...string) {
 // An Actor is what 'stet inspect' says.
 type Actor struct {
 	Name, State, Node, Reason string
+	Follower                  string
 	Epoch, Generation         uint64
 	RestoredFrom              uint64 `json:"restored_from"`
 	CheckpointAgeMS           int64  `json:"checkpoint_age_ms"`

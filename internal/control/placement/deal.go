@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The followers of busy actors are dealt out, so that a worker's death does not send several of them to one successor, and so that
+// no worker is sent much more than the others. A follower that cannot keep up is replaced. See journal/followers-on-s3.md.
+
+const (
+	// An actor may share its follower with a sibling until it has been busy for burstTime. A burst is over before another would have caught up.
+	burstTime = 30 * time.Second
+	// One round searches for the followers of at most so many actors that are not hot, as the scheduler waits meanwhile.
+	mostSearches = 4096
+	// After each replacement of a slow follower the next waits twice as long, from slowRest on, since the owner may be the slow one.
+	// The actor forgets them once it has had none for slowMemory.
+	slowRest, slowMemory = 15 * time.Second, 10 * time.Minute
+)
+
+// noteBusy returns its argument.
+func (f *failover) noteBusy(now time.Duration, busy bool) bool {
+	if !busy {
+		f.settlesAt = 0
+	} else if f.settlesAt == 0 {
+		f.settlesAt = now + burstTime
+	}
+	return busy
+}
+
+// A share counts the actors that one worker is named to follow.
+type share struct{ hot, busy int }
+
+type shares map[*node]share
+
+func (s shares) add(n *node, a *actor, by int) {
+	count := s[n]
+	if count.busy += by; a.hot {
+		count.hot += by
+	}
+	s[n] = count
+}
+
+// A dealer holds one round's account.
+type dealer struct {
+	fo      *failovers
+	workers []candidate
+	near    bool
+	// fleet counts all busy actors, and siblings those of the owner whose turn it is.
+	fleet, siblings shares
+	// hotShare is how many hot actors each worker would follow if they were spread evenly.
+	hotShare int
+	searches int
+}
+
+// deal names the followers of the busy actors, and adds to changed the hot ones that have a new one.
+func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed map[*actor]bool) {
+	d := dealer{fo: fo, workers: workers, near: near, fleet: shares{}, siblings: shares{}}
+	byOwner := map[*node][]*actor{}
+	hot := 0
+	for _, a := range busy {
+		byOwner[a.at.node] = append(byOwner[a.at.node], a)
+		if d.fleet.add(fo.s.nodes[a.Follower], a, 1); a.hot {
+			hot++
+		}
+	}
+	d.hotShare = (hot-1)/max(len(workers), 1) + 1
+	for _, owner := range fo.s.nodeList {
+		actors := byOwner[owner]
+		// Of two that have the same follower, the one that has been busy for longer keeps it.
+		slices.SortFunc(actors, func(a, b *actor) int {
+			return cmp.Or(cmp.Compare(b.failover.settlesAt, a.failover.settlesAt), cmp.Compare(a.ID, b.ID))
+		})
+		clear(d.siblings)
+		for _, a := range actors {
+			d.siblings.add(fo.s.nodes[a.Follower], a, 1)
+		}
+		for _, a := range actors {
+			if d.name(a) && a.hot {
+				changed[a] = true
+			}
+		}
+	}
+}
+
+// name reports whether it has named another follower for an actor.
+func (d *dealer) name(a *actor) bool {
+	f := d.fo.followed(a, a.at.node)
+	f.near = d.near
+	was := f.named
+	d.count(was, a, -1)
+	if w := was.candidate(); was == nil || !was.mayFollow() || f.rank(&w) != idealRank {
+		d.search(a, &f, nil) // That finds the one which has its copy, if any has.
+	}
+	if f.named != nil {
+		if excess := d.excess(a, f.named); excess(f.named) > 0 {
+			d.search(a, &f, excess)
+		}
+	}
+	d.count(f.named, a, 1)
+	if f.named == was {
+		return false
+	}
+	a.Follower = f.named.Name
+	d.fo.s.save(a)
+	return true
+}
+
+// search makes the best worker the named one, if there is any and the round has time.
+func (d *dealer) search(a *actor, f *followed, excess func(*node) int) {
+	if d.searches++; a.hot || d.searches <= mostSearches {
+		f.named = cmp.Or(f.choose(d.workers, excess).node, f.named)
+	}
+}
+
+func (d *dealer) count(n *node, a *actor, by int) {
+	d.fleet.add(n, a, by)
+	d.siblings.add(n, a, by)
+}
+
+// excess returns how badly a worker would suit an actor, which is not counted meanwhile. Each cause outweighs all that follow it.
+func (d *dealer) excess(a *actor, present *node) func(*node) int {
+	const weight = 1 << 10
+	slots, settled := a.slots(), d.fo.s.now >= a.failover.settlesAt
+	return func(n *node) int {
+		if (a.hot || settled || n != present) && n.clashes(slots) > 0 { // A failover would pass it over.
+			return weight * weight * weight
+		}
+		var siblings share
+		if settled || n != present {
+			siblings = d.siblings[n]
+		}
+		if !a.hot {
+			return siblings.busy
+		}
+		beyond := d.fleet[n].hot - d.hotShare
+		if n != present { // One that has the actor already keeps one more than its share.
+			beyond++
+		}
+		return (siblings.hot*weight + max(beyond, 0)) * weight
+	}
+}
+
+// slowFollowers is one actor's account of those that have failed to keep up with it.
+type slowFollowers struct {
+	// reported is the address of the one that its owner complains of, if any.
+	reported string
+	// replaced is never changed in place, as [Followers] share it. The last was added at replacedAt.
+	replaced   []*node
+	replacedAt time.Duration
+}
+
+// noteSlow takes the address that an actor's owner reports.
+func (fo *failovers) noteSlow(a *actor, address string) {
+	if a.hot && address != "" && address != a.failover.slow.reported {
+		fo.hotIsSlow = true
+	}
+	a.failover.slow.reported = address
+}
+
+// replaceSlow ranks down the followers that their owners complain of, and returns those owners' actors.
+func (fo *failovers) replaceSlow(all []*actor) map[*actor]bool {
+	changed := map[*actor]bool{}
+	for _, a := range all {
+		slow := &a.failover.slow
+		since := fo.s.now - slow.replacedAt
+		if slow.reported == "" && since > slowMemory {
+			slow.replaced = nil
+		}
+		if slow.reported == "" || len(slow.replaced) > 0 && since < min(slowRest<<len(slow.replaced), slowMemory) {
+			continue
+		}
+		n := fo.follower(a, a.at.node)
+		if n == nil || n.Address != slow.reported {
+			continue
+		}
+		if slices.Contains(slow.replaced, n) || since >= slowMemory { // Each has had its turn, and the earlier ones may have recovered.
+			slow.replaced = nil
+		}
+		slow.replaced, slow.replacedAt, changed[a] = append(slices.Clip(slow.replaced), n), fo.s.now, true
+	}
+	return changed
+}

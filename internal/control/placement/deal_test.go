@@ -1,0 +1,231 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// newFollowFleet deals workers w0 and on to three zones in turn.
+func newFollowFleet(workers int, c Config) slotFleet {
+	for i := range workers {
+		name := fmt.Sprint("w", i)
+		c.Index.Nodes, c.Index.Leases = append(c.Index.Nodes, NodeRecord{Name: name}), append(c.Index.Leases, lease.Owner{Node: name, Lease: "lease"})
+	}
+	s := New(0, c)
+	for i, owner := range c.Index.Leases {
+		s.Renew(time.Millisecond, Renewal{
+			Owner: owner, Address: owner.Node, Zone: fmt.Sprint("zone-", i%3), Report: &Report{Lease: "lease", Version: 1},
+			Capacity: Capacity{Memory: 1 << 40, MemoryFree: 1 << 40, Version: version.Current},
+		})
+	}
+	return slotFleet{Scheduler: s, random: rand.New(rand.NewPCG(1, 2))}
+}
+
+// runOn adds an actor with the default interval.
+func (f slotFleet) runOn(worker string) *actor {
+	id := f.NewID(func() string { return fmt.Sprintf("%x", f.random.Uint64()) })
+	f.Create(Record{ID: id, Spec: spec.Actor{Name: id, Interval: spec.DefaultInterval, Sooner: true}})
+	a := f.actors[id]
+	a.Phase = Running
+	f.locate(a, f.nodes[worker].current)
+	return a
+}
+
+// round returns what the workers are told after some time.
+func (f slotFleet) round(after time.Duration) map[string]*FollowList {
+	f.now += after
+	return f.Followers().Lists()
+}
+
+func TestTheSettingChoosesTheFollowersZone(t *testing.T) {
+	for _, near := range []bool{false, true} {
+		f := newFollowFleet(9, Config{NearFollowers: near})
+		for i := range 90 {
+			f.runOn(fmt.Sprint("w", i%9)).hot = i%10 == 0
+		}
+		for owner, list := range f.round(burstTime) {
+			for id, follower := range list.Followers {
+				if same := f.nodes[owner].Zone == f.nodes[follower].Zone; same != near || f.Follower(f.now, id) != follower {
+					t.Fatalf("with near=%v, %s is followed by %s, and inspect says %s", near, owner, follower, f.Follower(f.now, id))
+				}
+			}
+			if len(list.Followers) != 10 {
+				t.Fatalf("%d of the ten actors of %s have followers", len(list.Followers), owner)
+			}
+		}
+	}
+}
+
+func TestAWorkerAloneInItsZoneIsFollowedFromAnother(t *testing.T) {
+	f := newFollowFleet(3, Config{NearFollowers: true})
+	if a := f.runOn("w0"); f.round(0)["w0"].Followers[a.ID] == "" {
+		t.Error("it has no follower")
+	}
+}
+
+func TestOnlyALongIntervalCostsAnActorItsFollower(t *testing.T) {
+	f := newFollowFleet(3, Config{})
+	for interval, want := range map[time.Duration]bool{time.Second: true, spec.DefaultInterval: true, 2 * time.Minute: true, time.Hour: false, spec.Never: false} {
+		a := f.runOn("w0")
+		a.Spec.Interval, a.Spec.Sooner = interval, false
+		if got := f.round(0)["w0"].Followers[a.ID] != ""; got != want {
+			t.Errorf("with an interval of %v, it has a follower: %v", interval, got)
+		}
+	}
+}
+
+func TestAWorkersBusyActorsGetDifferentFollowersOnceTheyHaveSettled(t *testing.T) {
+	f := newFollowFleet(30, Config{NearFollowers: true})
+	for i := range 9 { // As many as its zone has other workers.
+		a := f.runOn("w0")
+		a.hot, a.busy = i < 3, true
+	}
+	distinct := func(lists map[string]*FollowList) int {
+		followers := map[string]bool{}
+		for _, follower := range lists["w0"].Followers {
+			followers[follower] = true
+		}
+		return len(followers)
+	}
+	hashed := distinct(f.round(time.Second))
+	if hashed == 9 || distinct(f.round(burstTime/2)) != hashed {
+		t.Fatalf("hashing found %d followers, or a burst has changed them", hashed)
+	}
+	f.round(burstTime)
+	if got := distinct(f.round(time.Second)); got != 9 {
+		t.Errorf("nine busy actors have %d followers", got)
+	}
+	f.Ready(f.now)
+	if f.round(time.Second); len(f.Ready(f.now).Writes) > 0 {
+		t.Error("followers keep changing")
+	}
+}
+
+func TestHotActorsAreSpreadOverFewFollowers(t *testing.T) {
+	f := newFollowFleet(3, Config{})
+	var all []*actor
+	for range 8 {
+		a := f.runOn("w0")
+		all, a.hot, a.Follower = append(all, a), true, "w1"
+	}
+	urgent := f.round(time.Second)["w0"].Urgent
+	if lists := f.round(burstTime); len(lists["w1"].IDs) != len(all)/2 || !urgent {
+		t.Errorf("w1 follows %d of 8, and their owner is told at once: %v", len(lists["w1"].IDs), urgent)
+	}
+}
+
+func TestASlowFollowerIsReplacedAndKeepsItsCutMeanwhile(t *testing.T) {
+	f := newFollowFleet(12, Config{NearFollowers: true, BilledStore: true})
+	a := f.runOn("w0")
+	a.hot = true
+	slow := f.round(time.Second)["w0"].Followers[a.ID]
+	f.failovers.noteCutHolder(a, slow)
+	if f.failovers.noteSlow(a, slow); !f.FollowerLost() {
+		t.Error("the leader waits for its next round")
+	}
+	lists := f.round(0)
+	next := lists["w0"].Followers[a.ID]
+	if next == slow || f.nodes[next].Zone != "zone-0" || !lists["w0"].Urgent || f.FollowerLost() {
+		t.Fatalf("after %s was slow, the owner is told %+v", slow, lists["w0"])
+	}
+	if !slices.Contains(lists[slow].IDs, a.ID) || f.failovers.cutHolder(a) != f.nodes[slow] {
+		t.Error("the only cut is given up")
+	}
+	f.failovers.noteCutHolder(a, next)
+	if lists := f.round(time.Second); slices.Contains(lists[slow].IDs, a.ID) {
+		t.Error("the slow one still follows it")
+	}
+
+	// The owner itself may be slow, and complain of each in turn.
+	changes := 0
+	for range 600 {
+		f.failovers.noteSlow(a, next)
+		if now := f.round(time.Second)["w0"].Followers[a.ID]; now != next {
+			next, changes = now, changes+1
+		}
+	}
+	if changes < 2 || changes > 5 {
+		t.Errorf("its follower changed %d times in ten minutes", changes)
+	}
+}
+
+func TestWorkersFollowThoseOfTheirOwnVersion(t *testing.T) {
+	f := newFollowFleet(6, Config{NearFollowers: true})
+	for _, n := range f.nodeList {
+		n.Version = version.Oldest
+		for i := range 10 {
+			f.runOn(n.Name).hot = i == 0
+		}
+	}
+	for upgraded := range 6 {
+		f.nodes[fmt.Sprint("w", upgraded)].Version = version.Current
+		lists, copies := f.round(time.Second), 0
+		for owner, list := range lists {
+			alone := upgraded == 0 && owner == "w0" || upgraded == 4 && owner == "w5"
+			if copies += len(list.IDs); alone != (len(list.Followers) == 0) {
+				t.Errorf("after w%d, %s sends the cuts of %d actors", upgraded, owner, len(list.Followers))
+			}
+			for _, follower := range list.Followers {
+				if f.nodes[follower].Version != f.nodes[owner].Version {
+					t.Errorf("after w%d, %s sends cuts to %s", upgraded, owner, follower)
+				}
+			}
+		}
+		if copies != 60 {
+			t.Errorf("after w%d, %d of 60 actors have a copy", upgraded, copies)
+		}
+	}
+}
+
+func TestOnABilledStoreTheLastHolderCountsJustAfterACommit(t *testing.T) {
+	for _, billed := range []bool{false, true} {
+		f := newFollowFleet(3, Config{BilledStore: billed})
+		a := f.runOn("w0")
+		f.failovers.noteCutHolder(a, "w1")
+		f.failovers.noteCutHolder(a, "")
+		if counts := f.failovers.cutHolder(a) != nil; counts != billed {
+			t.Errorf("with billed=%v, it counts: %v", billed, counts)
+		}
+	}
+}
+
+// BenchmarkARoundOfFollowers has the planned fleet on a cloud's S3. It reports for how long the scheduler is held, and how long the rest takes.
+func BenchmarkARoundOfFollowers(b *testing.B) {
+	const workers, actors = 2000, 150000
+	f := newFollowFleet(workers, Config{NearFollowers: true, BilledStore: true})
+	for i := range actors {
+		a, pace := f.runOn(fmt.Sprint("w", i%workers)), f.random.IntN(100)
+		a.hot, a.busy = pace < 4, pace < 40
+		a.CutHolder, a.failover.cut = fmt.Sprint("w", (i+3)%workers), cutHeld
+	}
+	f.Ready(f.now)
+	var longest time.Duration
+	rounds, writes := 0, 0
+	for last := -1; last != 0; rounds++ {
+		f.now += time.Minute
+		began := time.Now()
+		f.Followers()
+		longest, last = max(longest, time.Since(began)), len(f.Ready(f.now).Writes)
+		writes += last
+	}
+	var held, rest time.Duration
+	for b.Loop() {
+		began := time.Now()
+		followers := f.Followers()
+		held = time.Since(began)
+		followers.Lists()
+		rest = time.Since(began) - held
+	}
+	b.ReportMetric(float64(rounds), "first-rounds")
+	b.ReportMetric(float64(writes), "first-writes")
+	b.ReportMetric(longest.Seconds(), "first-held-s")
+	b.ReportMetric(held.Seconds(), "held-s")
+	b.ReportMetric(rest.Seconds(), "rest-s")
+}
