@@ -133,6 +133,18 @@ func (a *Anchor) Adopt(c Claim) Verdict {
 	return Salvage
 }
 
+// Doomed reports whether Adopt would now reset the stream, with nothing to salvage. It changes nothing, and a Run may be under way.
+func (a *Anchor) Doomed(c Claim) bool {
+	s := a.Standing()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	verdict, salvaged := Judge(c, s), a.offered+one(a.inputEnded)
+	if max(a.passed, s.Passed) > c.Written {
+		salvaged = min(salvaged, a.history.Before(c.Written))
+	}
+	return verdict == Reset || verdict == Salvage && salvaged <= c.Read
+}
+
 // Rewind has the next Run offer all that is retained, for a worker that has judged the stream itself.
 func (a *Anchor) Rewind() {
 	a.mu.Lock()

@@ -106,3 +106,28 @@ func TestATransportsEndIsNotSentAsThatOfTheStream(t *testing.T) {
 		t.Errorf("the session has ended with %v, which an End would pass on as its own orderly end", err)
 	}
 }
+
+func TestDoomedForetellsExactlyTheResets(t *testing.T) {
+	resets := 0
+	for written := range uint64(5) {
+		for _, read := range []uint64{0, 2, 3, 6} {
+			synctest.Test(t, func(t *testing.T) {
+				c := newConversation(t)
+				c.session(func() { c.exchange("1", "one"); c.exchange("2", "two") })
+				claim, before := tunnel.Claim{Kept: written, Written: written, Read: read}, c.anchor.Standing()
+				doomed := c.anchor.Doomed(claim)
+				if after := c.anchor.Standing(); after != before {
+					t.Errorf("the question has changed %+v to %+v", before, after)
+				}
+				if verdict := c.anchor.Adopt(claim); doomed != (verdict == tunnel.Reset) {
+					t.Errorf("%+v gets the verdict %v, and Doomed has said %v", claim, verdict, doomed)
+				} else if doomed {
+					resets++
+				}
+			})
+		}
+	}
+	if resets == 0 {
+		t.Error("no claim has been reset")
+	}
+}

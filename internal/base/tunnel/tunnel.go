@@ -50,6 +50,8 @@ const (
 	DismissPattern = "POST /dismiss/{id}/{epoch}"
 	// AdoptPattern is like DismissPattern, but its body has, as JSON, a Claim for each stream that the node is to judge.
 	AdoptPattern = "POST /adopt/{id}/{epoch}"
+	// DoomedPattern has the body of AdoptPattern, and changes nothing. Its answer lists, as JSON, the streams that would be reset.
+	DoomedPattern = "POST /doomed/{id}/{epoch}"
 	// ForgetPattern is answered by an egress node with 200. Its body lists, as JSON, streams that no failover will ask for.
 	ForgetPattern = "POST /forget/{id}/{epoch}"
 	// HeldPattern is answered by a worker with 205 after a failover, with 200 otherwise, or with 503 for now. Its body is a gateway's Held, as JSON.

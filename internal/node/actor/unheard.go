@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -62,11 +63,13 @@ func (in *Instance) ThawUnheard(ctx context.Context, head heads.Head, from heads
 	if err := in.firstRun(ctx, head, from); err != nil {
 		return err
 	}
+	go in.warmUp()
 	s.watch.Go(func() {
 		select {
 		case <-watching.Done():
 		case <-plug.Wanted():
 			s.stalled = true
+			slog.Info("an unheard actor stands still until it may use the network", "actor", in.record.Spec.Name)
 			if err := in.admitUnlinked(""); err != nil {
 				in.cancel(err)
 			}

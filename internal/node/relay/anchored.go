@@ -179,6 +179,24 @@ func (e *egress) serveAdopt(rw http.ResponseWriter, req *http.Request) {
 	}
 }
 
+func (e *egress) serveDoomed(rw http.ResponseWriter, req *http.Request) {
+	var claims map[string]tunnel.Claim
+	if !tunnel.ReadPost(rw, req, &claims) {
+		return
+	}
+	id, _ := caller(req)
+	var doomed []string
+	e.mu.Lock()
+	conns := e.actorLocked(id).conns
+	for stream, claim := range claims {
+		if c := conns[stream]; c == nil || c.anchor.Doomed(claim) {
+			doomed = append(doomed, stream)
+		}
+	}
+	e.mu.Unlock()
+	_ = json.NewEncoder(rw).Encode(doomed) // A worker that misses them finds out by the verdicts.
+}
+
 func (e *egress) serveForget(rw http.ResponseWriter, req *http.Request) {
 	var streams []string
 	if !tunnel.ReadPost(rw, req, &streams) {

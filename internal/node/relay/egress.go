@@ -110,6 +110,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	for pattern, serve := range map[string]http.HandlerFunc{
 		tunnel.ConnectPattern: e.serveConnect, tunnel.ForwardPattern: e.serveResume, tunnel.ReadyPattern: e.serveReady,
 		tunnel.DismissPattern: e.serveDismiss, tunnel.AdoptPattern: e.serveAdopt, tunnel.ForgetPattern: e.serveForget,
+		tunnel.DoomedPattern: e.serveDoomed,
 	} {
 		mux.Handle(pattern, rpc.Only(serve, pki.Worker))
 	}

@@ -22,6 +22,12 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	return nil
 }
 
+// ThawUnheard first ends the connections that are lost whatever becomes of the instance.
+func (r *running) ThawUnheard(ctx context.Context, head heads.Head, from heads.Kept) error {
+	r.connections.DropDoomed(ctx)
+	return r.Instance.ThawUnheard(ctx, head, from)
+}
+
 // hear is thaw for an instance that runs unheard. Head has the generation that it began from.
 func (l *lives) hear(ctx context.Context, r *running, head heads.Head) error {
 	err := r.Hear(ctx, head, func() {
