@@ -73,7 +73,10 @@ func gateStore(t *testing.T, c *localtest.Cluster, worker string) *storeGate {
 }
 
 func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).EnableFullDuplex() // Commits come in streams.
+	if r.ContentLength < 0 { // It is a stream of commits.
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		w.Header().Set("Connection", "close")
+	}
 	uploads := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/data/")
 	for {
 		switch p := passage(g.passage.Load()); {
