@@ -152,7 +152,11 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Image, spec.Args = a.r.image, []string{a.name}
 	}
 	if a.Bursty {
-		spec.Env = append(spec.Env, "BURSTY=1")
+		pages := 6144
+		if a.Kind.RepliesDurably() { // Each reply waits until the worker's bandwidth has paid for its commit.
+			pages = 256
+		}
+		spec.Env = append(spec.Env, fmt.Sprint("BURSTY=", pages))
 		spec.Args[2] = fmt.Sprintf(`cc -O2 -pthread -o tells witness/tells.c && (./tells %d $7 $8 &) && %s`, slices.Index(a.r.actors, a), spec.Args[2])
 	}
 	for _, n := range []int{t.pages, t.pagesPerTurn, t.turnMs, t.tickMs, t.askMs} {

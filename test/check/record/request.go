@@ -51,7 +51,7 @@ func (r *Recorder) send(ctx context.Context, method, url string) (got answer, er
 // write sends the next request.
 func (a *actor) write(ctx context.Context) {
 	timeout := requestTimeout
-	if a.Kind == history.Sleeper || a.Bursty && a.Kind.RepliesDurably() { // Its reply waits for a wake-up, or for a burst to be stored.
+	if a.Kind == history.Sleeper {
 		timeout = callTimeout
 	}
 	limited, cancel := context.WithTimeout(ctx, timeout)

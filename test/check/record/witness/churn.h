@@ -1,6 +1,6 @@
 // A hot witness keeps rewriting pages that do not compress, and the first eighth of them in a file too.
-// A bursty one has fewer, and does so in bursts of up to LONGEST_BURST_US, with rests of as much between them.
-enum { CHURN = 16384, BURSTY_CHURN = 6144, CHURN_PER_TURN = 256, LONGEST_BURST_US = 16000000 };
+// A bursty one has as many as BURSTY says, and does so in bursts of up to LONGEST_BURST_US, with rests of as much between them.
+enum { CHURN = 16384, CHURN_PER_TURN = 256, LONGEST_BURST_US = 16000000 };
 
 static unsigned long (*churn)[WORDS];
 static long churn_pages, churn_turn[CHURN];
@@ -36,7 +36,7 @@ static int bursts(long now) {
 }
 
 static void turn_churn(long now) {
-  if (churn_pages == BURSTY_CHURN && !bursts(now)) return;
+  if (churn_pages < CHURN && !bursts(now)) return;
   for (long n = 0; n < CHURN_PER_TURN * churn_pages / CHURN; n++) {
     long i = random() % churn_pages;
     check_churn(i), write_churn(i);

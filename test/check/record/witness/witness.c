@@ -177,7 +177,7 @@ static void notice(void) {
   must(fstat(journal, &s), "journal");
   expect(s.st_size, writes, "the count of requests in a file");
   check_filler();
-  for (long i = 0; churn_pages == BURSTY_CHURN && i < churn_pages; i++) check_churn(i);
+  for (long i = 0; churn_pages < CHURN && i < churn_pages; i++) check_churn(i);
   if (getenv("CONSTANT")) check_constant(getenv("CONSTANT"));
   unchecked = pages + blocks;
   if (pages <= SMALL) check_more(unchecked);
@@ -292,7 +292,7 @@ static void prepare(void) {
   shared = map(PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1);
   must(pipe(to_child) | pipe(from_child), "pipe");
   if (!must(fork(), "fork")) child();
-  if (getenv("HOT") || getenv("BURSTY")) start_churn(getenv("HOT") ? CHURN : BURSTY_CHURN);
+  if (getenv("HOT") || getenv("BURSTY")) start_churn(getenv("HOT") ? CHURN : atol(getenv("BURSTY")));
   heap = map(pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
   page_turn = calloc(pages, sizeof *page_turn), block_turn = calloc(blocks, sizeof *block_turn);
   data = must(open("data", O_RDWR | O_CREAT, 0600), "data");
