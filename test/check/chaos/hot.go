@@ -1,7 +1,7 @@
 package chaos
 
 import (
-	"io/fs"
+	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,23 +30,15 @@ func (p Plan) bandwidth() int {
 	return 0
 }
 
-// ahead waits for such a cut. The follower is the worker that has last been sent a full pack.
+// ahead waits for such a cut.
 func (s *scene) ahead() (actor int, owner, follower string) {
-	var v *v1.Actor
-	s.do(func() (err error) { actor, v, err = s.r.Ahead(s.ctx, s.IntN(1<<20)); return err })
-	owner = v.GetNode()
-	follower = s.other(owner)
-	var newest time.Time
-	for _, node := range s.nodes(onWorkers) {
-		_ = filepath.Walk(filepath.Join(s.c.disk(node), "warm"), func(_ string, info fs.FileInfo, err error) error { // Packs come and go.
-			if err == nil && node != owner && info.Size() > 2<<20 && info.ModTime().After(newest) {
-				follower, newest = node, info.ModTime()
-			}
-			return nil
-		})
-	}
-	return actor, owner, follower
+	var a *v1.Actor
+	s.do(func() (err error) { actor, a, err = s.r.Ahead(s.ctx, s.IntN(1<<20)); return err })
+	return actor, a.GetNode(), s.followerOf(a)
 }
+
+// followerOf draws another worker if the leader has named none just now.
+func (s *scene) followerOf(a *v1.Actor) string { return cmp.Or(a.GetFollower(), s.other(a.GetNode())) }
 
 func (s *scene) failLeader() {
 	if leader := s.r.Leader(s.ctx); leader != "" {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/test/check/record"
 )
 
@@ -26,6 +27,15 @@ func unheard(fault func(s *scene, actor int, heir string)) func(*scene) {
 		defer hasten()
 		fault(s, actor, heir)
 	}
+}
+
+func exitUnheard(s *scene) {
+	s.r.ExitUnheard(s.ctx, func(a *v1.Actor) {
+		s.throttle(s.followerOf(a))
+		s.fail("kill", a.GetNode())
+		s.wait(3, 6)
+		s.mend()
+	})
 }
 
 // outlastDeadline keeps the upload slow for longer than the least time that it is given.

@@ -50,6 +50,10 @@ const (
 	// RestartsFollowed and RollsBackFollowed do that to an actor whose follower has a later cut than the store, and then its worker fails.
 	RestartsFollowed  ErrandKind = "restarts-followed"
 	RollsBackFollowed ErrandKind = "rolls-back-followed"
+	// ExitsUnheard has a program exit before the cut that it began from is committed.
+	ExitsUnheard ErrandKind = "exits-unheard"
+	// SavesFollowed forks, suspends or ends an actor whose follower has a later cut than the store, and then all workers lose their disks.
+	SavesFollowed ErrandKind = "saves-followed"
 	// LostCallers abandons two commands before a failover.
 	LostCallers ErrandKind = "lost-callers"
 	// Outgrows holds more memory than its worker has.

@@ -16,6 +16,7 @@ var atStake = map[history.ErrandKind]Promise{
 	history.Restarts: Lossless, history.RepeatedRestart: Once, history.Resizes: Durable, history.Exports: Branches,
 	history.Audited: Once, history.RereadsFeed: Durable, history.RestartsFollowed: Lossless, history.RollsBackFollowed: Branches,
 	history.LostCallers: Output, history.Outgrows: Unharmed, history.RefusesRecovery: Durable, history.RefusesBundle: Private, history.OutlivesZone: Back,
+	history.ExitsUnheard: Fenced, history.SavesFollowed: Durable,
 }
 
 // IsErrand reports whether name is that of a kind of errand.

@@ -83,7 +83,7 @@ func (r *Recorder) runErrand(ctx context.Context, t task, node string) {
 		Name: e.name, Args: []string{"sh", "-c", t.script}, Ports: []uint32{witnessPort},
 		MemoryBytes: 768 << 20, DiskBytes: 256 << 20, Interval: durationpb.New(500 * time.Millisecond),
 	}
-	if t.script == churns { // An actor with an interval has no follower.
+	if strings.Contains(t.script, churns) { // An actor with an interval has no follower.
 		spec.Interval = nil
 	}
 	if e.try("run", func(ctx context.Context) error {
