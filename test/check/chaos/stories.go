@@ -151,6 +151,7 @@ var stories = []story{
 	{"hot-unheard-store-fails", onAll, 0, unheard(failStore)},
 	{"hot-unheard-leader-fails", onAll, 0, unheard(failLeader)},
 	{"hot-unheard-in-call", onAll, 0, unheard(callSuccessor)},
+	{"hot-unheard-owner-returns", onAll, 0, unheard(returnOwner)},
 	{"hot-unheard-exit", onAll, 0, exitUnheard},
 	{"hot-ended-and-all-lost", onAll, 0, func(s *scene) { s.r.SaveFollowed(s.ctx, func() { s.fail("wipe", s.nodes(onWorkers)...); s.mend() }) }},
 	{"hot-crowd", onAll, 0, hotCrowd},

@@ -12,7 +12,7 @@ func intoUnheard(s *scene) (actor int, heir string, hasten func()) {
 	actor, owner, follower := s.ahead()
 	slowness := s.aside()
 	slowness.throttle(follower)
-	s.fail(s.pick("kill", "kill", "isolate"), owner)
+	s.fail(s.anyEnd(), owner)
 	if heir = s.heir(actor, owner); heir == "" {
 		heir = s.other(owner)
 	}
@@ -40,6 +40,12 @@ func exitUnheard(s *scene) {
 
 // outlastDeadline keeps the upload slow for longer than the least time that it is given.
 func outlastDeadline(s *scene, _ int, _ string) { s.wait(12, 16) }
+
+// returnOwner lets the old owner finish whatever it was sending.
+func returnOwner(s *scene, _ int, _ string) {
+	s.mend()
+	s.wait(1, 4)
+}
 
 func failSuccessor(s *scene, _ int, heir string) {
 	if kind := s.pick("kill", "wipe", "pause", "hang", "isolate", "no-store", "no-replies", "crash"); kind == "no-store" {
