@@ -65,7 +65,9 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 func (in *parts) Commands() *command.Set { return in.commands }
 
 func (in *parts) openCommands() error {
-	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom, Clock: in.monotonic})
+	in.commands = command.NewSet(in.ctx, command.Config{
+		Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom, Clock: in.monotonic, Reachable: in.heard,
+	})
 	return os.MkdirAll(in.path(commandsDir), 0o700)
 }
 

@@ -148,6 +148,8 @@ type Command struct {
 	forgotten sieve         // the repeated writes that have left those
 	tail      []byte        // the end of the input that has been given by its place
 	changed   chan struct{} // closed and replaced at each change
+	// unreachable says that no reader can come yet.
+	unreachable bool
 }
 
 // Status returns the bytes of input that the command has taken, and its exit code once it has ended.
@@ -342,7 +344,7 @@ func (c *Command) roomLocked() (bool, time.Time) {
 		return true, time.Time{}
 	case !c.Background || c.owners > 0:
 		return false, time.Time{}
-	case c.now.Owned && time.Since(c.unowned) < grace:
+	case c.now.Owned && c.sinceLocked(c.unowned) < grace:
 		return false, c.unowned.Add(grace)
 	case c.now.Owned: // An onlooker has its full time from now.
 		c.now.Owned, c.unnoted, c.moved = false, true, time.Now()

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/stub"
 )
@@ -30,12 +31,39 @@ func (s *Set) hangUpLocked(c *Command) error {
 	return s.removeLocked(c, syscall.SIGHUP, syscall.SIGCONT)
 }
 
-// awaitReaders gives a command's readers their full time to come, from now.
-func (c *Command) awaitReaders() {
+// awaitReaders gives the readers of the set's present commands their full time to come, from when they can.
+func (s *Set) awaitReaders() {
+	all, reachable := s.List(), s.config.Reachable == nil || chans.IsClosed(s.config.Reachable)
+	for _, c := range all {
+		c.awaitReaders(reachable)
+	}
+	if reachable {
+		return
+	}
+	go func() {
+		if chans.Await(s.ctx, s.config.Reachable) == nil {
+			for _, c := range all {
+				c.awaitReaders(true)
+			}
+		}
+	}()
+}
+
+// awaitReaders gives a command's readers their full time to come, from now. Unless they can reach it, that time stands still.
+func (c *Command) awaitReaders(reachable bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unread = time.Now()
+	c.unread, c.unreachable = time.Now(), !reachable
 	c.unowned = c.unread
+	c.wakeLocked()
+}
+
+// sinceLocked returns how long the command has waited for a reader since t.
+func (c *Command) sinceLocked(t time.Time) time.Duration {
+	if c.unreachable {
+		return 0
+	}
+	return time.Since(t)
 }
 
 // unreadFor returns for how long an ephemeral command has run without a reader, or 0.
@@ -45,7 +73,7 @@ func (c *Command) unreadFor() time.Duration {
 	if !c.Ephemeral || c.readers > 0 || c.held || c.now.Exit != nil {
 		return 0
 	}
-	return time.Since(c.unread)
+	return c.sinceLocked(c.unread)
 }
 
 func (c *Command) hangUpWhenAbandoned() {

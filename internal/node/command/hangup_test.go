@@ -85,6 +85,27 @@ func TestOnlyAnAbandonedEphemeralCommandIsHungUp(t *testing.T) {
 	})
 }
 
+func TestNoCommandIsAbandonedWhileNoReaderCanReachIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, reachable := t.TempDir(), make(chan struct{})
+		ctx, end := context.WithCancel(t.Context())
+		start(t, sleepers(ctx, t, dir), "ephemeral", true)
+		end()
+		next, p := sleepers(t.Context(), t, dir), &sleeper{id: "ephemeral"}
+		next.config.Reachable = reachable
+		if err := errors.Join(next.Recover(), next.Adopt([]Process{p})); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Hour + time.Second)
+		close(reachable)
+		time.Sleep(abandonAfter - time.Second/2)
+		early := p.hungUp.Load()
+		if time.Sleep(time.Second); early || !p.hungUp.Load() {
+			t.Errorf("hung up early: %v; in the end: %v", early, p.hungUp.Load())
+		}
+	})
+}
+
 func TestATimeoutGoesOnByTheActorsClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, zero, slept := t.TempDir(), time.Now(), new(atomic.Int64)

@@ -107,6 +107,29 @@ func TestABackgroundCommandWaitsForItsOwnerToComeBack(t *testing.T) {
 	}
 }
 
+func TestABackgroundCommandWaitsForAnOwnerWhoCannotReachItYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, reachable, s := t.TempDir(), make(chan struct{}), &script{writes: make(chan write)}
+		c, _ := instance(t, dir, 1, true)
+		visit(t, c)
+		c.set.Close()
+		next := NewSet(t.Context(), Config{Dir: dir, Epoch: 2, Fail: func(err error) { t.Error(err) }, Reachable: reachable})
+		defer next.Close()
+		if err := errors.Join(next.Recover(), next.Adopt([]Process{s})); err != nil {
+			t.Fatal(err)
+		}
+		all, run := flood(s)
+		go run()
+		time.Sleep(time.Hour)
+		close(reachable)
+		time.Sleep(grace / 2)
+		var h heard
+		if h.all(t, next.Get("s")); h.out[0].String() != string(all) || len(h.gaps) > 0 {
+			t.Errorf("%d of %d bytes, with gaps %q", h.out[0].Len(), len(all), h.gaps)
+		}
+	})
+}
+
 func TestABackgroundCommandWaitsOnlyOnceForAnOwnerThatIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()

@@ -144,7 +144,7 @@ func (c *Command) Hold(ctx context.Context) error {
 
 // pacesLocked reports whether the command may go on as r reads.
 func (c *Command) pacesLocked(r *reader) bool {
-	return r.role == Owner || c.owners == 0 && (c.Background && !c.now.Owned || time.Since(c.unowned) >= grace)
+	return r.role == Owner || c.owners == 0 && (c.Background && !c.now.Owned || c.sinceLocked(c.unowned) >= grace)
 }
 
 // deliver records that r has come to the exit code.

@@ -71,6 +71,8 @@ type Config struct {
 	Room func() int64
 	// Clock is the actor's monotonic one, which stands still while it is suspended. Only a command with a timeout reads it.
 	Clock func() time.Duration
+	// Reachable, if not nil, is closed once readers can come. No wait for one runs out before.
+	Reachable <-chan struct{}
 }
 
 // A Set is the commands of one instance. Goroutines may share it.
@@ -185,9 +187,7 @@ func (s *Set) Adopt(processes []Process) (err error) {
 			c.join(p)
 		}
 	}
-	for _, c := range s.List() {
-		c.awaitReaders()
-	}
+	s.awaitReaders()
 	for _, c := range s.List() {
 		switch {
 		case c.Pid == 0: // It has never run.
@@ -238,7 +238,7 @@ func (s *Set) announce(spec Spec) (*Command, error) {
 func (c *Command) join(p Process) {
 	c.process, c.Pid, c.TTY, c.fullNote = p, int(p.Pid()), p.TTY(), -noteEvery
 	c.noteLocked()
-	c.awaitReaders()
+	c.awaitReaders(true)
 	c.set.add(c)
 }
 
@@ -453,7 +453,7 @@ func (s *Set) awaited() []*Command {
 	found := slices.DeleteFunc(s.List(), func(c *Command) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.now.Exit == nil || c.Background || c.now.Delivered || c.readers == 0 && time.Since(c.unread) >= abandonAfter
+		return c.now.Exit == nil || c.Background || c.now.Delivered || c.readers == 0 && c.sinceLocked(c.unread) >= abandonAfter
 	})
 	return found[max(0, len(found)-maxRunning):]
 }
