@@ -27,6 +27,8 @@ type Cache struct {
 	// followed is the manifest of the last generation that Follow has copied, or for a hot actor set out to copy, and ring is as its head had it.
 	followed format.Ref
 	ring     *keyring.Ring
+	// told is the base of the last offer that has been followed, or that a head has overtaken.
+	told format.Ref
 }
 
 // NewCache returns an empty cache for an actor, in a directory that exists.
@@ -89,6 +91,7 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	if err != nil || h.Latest().Generation == 0 {
 		return 0, 0, err
 	}
+	s.tell(cut.Base)
 	if !cut.Follows(h) && ctx.Err() == nil {
 		s.forget(cut)
 	}
@@ -101,12 +104,43 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	return size, fetched, err
 }
 
+// FollowOffer is [Cache.Follow] for the generation that the newest offer builds on, and reads no head. It does nothing unless
+// that is news. It is of no use before a first Follow.
+func (s *Cache) FollowOffer(ctx context.Context, limit func(recent uint64) uint64) (size, fetched uint64, _ error) {
+	base := s.Provisional().Base
+	if base == (format.Ref{}) || !s.tell(base) {
+		return 0, 0, nil
+	}
+	s.mu.Lock()
+	if s.followed != (format.Ref{}) {
+		s.followed = base
+	}
+	s.mu.Unlock()
+	return s.packs.Follow(ctx, base, limit)
+}
+
+// tell reports whether an offer's base is news.
+func (s *Cache) tell(base format.Ref) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := s.told != base
+	s.told = base
+	return news
+}
+
 func (s *Cache) noteFollowed(h heads.Head) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if h.Locked() == nil {
 		s.followed, s.ring = h.Latest().Manifest, h.Ring
 	}
+}
+
+// HasKeys reports whether [Cache.Follow] has read a head whose keys the worker had. Any goroutine may call it.
+func (s *Cache) HasKeys() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.followed != format.Ref{}
 }
 
 // Latest opens the cache's provisional cut, or else the generation that it has followed. It returns nil until it has followed one whose keys it had.

@@ -16,4 +16,5 @@ func (h *Host) SetBilledStore(billed bool) {
 		rates = billedRates
 	}
 	h.scheduler.SetRates(rates)
+	h.replicas.SetBilledStore(billed)
 }

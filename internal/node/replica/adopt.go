@@ -28,8 +28,8 @@ var (
 	errNoRoom     = errors.New("its disk is nearly full")
 )
 
-// openCopy returns an actor's copy, unless a takeover relies on that as it is.
-func (s *Set) openCopy(id string) (*Copy, error) {
+// openCopy returns an actor's copy, unless a takeover relies on that as it is. So many bytes of packs are about to be added.
+func (s *Set) openCopy(id string, bytes int) (*Copy, error) {
 	if !s.Ledger.TakesCuts() {
 		return nil, errNoRoom
 	}
@@ -43,13 +43,15 @@ func (s *Set) openCopy(id string) (*Copy, error) {
 		c = s.copyOfLocked(id)
 	}
 	c.used = time.Now()
-	c.followLocked(true, max(c.followed, 1))
+	c.intake.bytes += uint64(bytes)
+	// On a billed store an idle actor sends cuts too, and its copy is the first to give way.
+	c.followLocked(!s.billed.Load() || c.purpose != followedIdle || c.intake.hot, max(c.followed, 1))
 	return c, nil
 }
 
 // TakePack keeps a pack that the owner of a followed actor has sent.
 func (s *Set) TakePack(id, key string, pack []byte) error {
-	c, err := s.openCopy(id)
+	c, err := s.openCopy(id, len(pack))
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (s *Set) renewHostFiles() {
 
 // TakeOffer is [snapshot.Cache.Take] for a followed actor. While it lacks host files of the cut, it returns their hashes instead.
 func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error) {
-	c, err := s.openCopy(id)
+	c, err := s.openCopy(id, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +91,7 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	if len(missing) > 0 {
 		return missing, nil
 	}
-	if missing, err = c.cache.Take(o); err == nil && len(missing) == 0 {
+	if missing, err = c.cache.Take(o); err == nil && len(missing) == 0 && s.noteOffer(c) {
 		s.noteFetched(c, mirrorLag)
 	}
 	return missing, err

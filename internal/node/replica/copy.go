@@ -62,6 +62,7 @@ type Copy struct {
 	purpose purpose
 	// followed is its size, if it is that of a followed actor.
 	followed uint64
+	intake   intake
 	// held is when a takeover last asked for its provisional cut.
 	held time.Time
 	// stopKeeping ends the fetch for a suspended or followed actor.

@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -39,8 +40,9 @@ type following struct {
 
 // A followed belongs to [Set.keepFollowing] once it is listed.
 type followed struct {
-	id        string
-	last, due time.Time
+	id string
+	// It is looked at next at due. Its head was last read at last, and is read again from poll on.
+	due, last, poll time.Time
 }
 
 // Follow replaces the list of the actors to follow. The copies of others expire, or go sooner if their actors have ended.
@@ -101,26 +103,48 @@ func (f *following) next() (next *followed) {
 func (s *Set) keepFollowing() {
 	for timers.Sleep(s.ctx, time.Second) == nil {
 		for a := s.following.next(); a != nil && s.Wave.Calm(); a = s.following.next() {
-			began := time.Now()
-			fetched, err := s.follow(a.id)
-			wait := followSoonest
-			if errors.Is(err, packstore.ErrTooLarge) {
-				wait = followLatest
-			} else if err == nil && !a.last.IsZero() {
-				// An actor that has been quiet may be about to work, so the wait only doubles.
-				since := began.Sub(a.last)
-				wait = time.Duration(float64(since) * min(followLag/float64(fetched+1), 2))
-			}
-			if err == nil {
-				a.last = began
-			}
-			a.due = began.Add(min(max(wait, followSoonest), followLatest))
+			s.look(a)
 		}
 	}
 }
 
-// follow brings one copy up to date, unless its actor is here. One that is being sent packs counts as far behind, since it grows as fast.
-func (s *Set) follow(id string) (fetched uint64, _ error) {
+// look brings an actor's copy up to date, by its head if that is due and otherwise by its last offer.
+func (s *Set) look(a *followed) {
+	began, billed, in := time.Now(), s.billed.Load(), s.intakeOf(a.id)
+	a.due = began.Add(followSoonest)
+	if billed && began.Before(a.poll) && !s.needsHead(a.id, a.last) {
+		if _, err := s.follow(a.id, (*snapshot.Cache).FollowOffer); err != nil && time.Until(a.poll) > followLatest {
+			a.poll = began.Add(followLatest)
+		}
+		return
+	}
+	fetched, err := s.follow(a.id, (*snapshot.Cache).Follow)
+	wait, latest := followSoonest, followLatest
+	if billed {
+		latest = fedLatest
+	}
+	switch since := began.Sub(a.last); {
+	case errors.Is(err, packstore.ErrTooLarge):
+		wait = followLatest
+	case err != nil:
+	case billed && in.bytes > 0:
+		wait = fedLatest
+	case !a.last.IsZero(): // An actor that has been quiet may be about to work, so the wait only doubles.
+		wait = time.Duration(float64(since) * min(followLag/float64(fetched+1), 2))
+	}
+	if err == nil {
+		a.last = began
+	}
+	if a.poll = began.Add(min(max(wait, followSoonest), latest)); !billed {
+		a.due = a.poll
+	}
+}
+
+// An update is [snapshot.Cache.Follow] or [snapshot.Cache.FollowOffer].
+type update func(_ *snapshot.Cache, _ context.Context, limit func(recent uint64) uint64) (size, fetched uint64, _ error)
+
+// follow brings one copy up to date, unless its actor is here. One that a hot actor feeds counts as far behind, since it grows as fast.
+func (s *Set) follow(id string, update update) (fetched uint64, _ error) {
 	s.mu.Lock()
 	if c := s.copies[id]; s.here[id] || c != nil && time.Since(c.held) < claimHold {
 		s.mu.Unlock()
@@ -133,20 +157,25 @@ func (s *Set) follow(id string) (fetched uint64, _ error) {
 	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(c.ctx, keptWidth)))
 	defer cancel()
 	c.stopKeeping = cancel
+	in := c.intake
 	s.mu.Unlock()
 
+	racing := func() bool { return c.cache.Receiving() && (in.hot || !s.billed.Load()) }
 	c.stocking.Lock()
 	var busy bool
-	size, fetched, err := c.cache.Follow(ctx, func(recent uint64) uint64 {
-		busy = recent > busyStored || c.cache.Receiving()
+	size, fetched, err := update(c.cache, ctx, func(recent uint64) uint64 {
+		busy = recent > busyStored || racing()
 		return uint64(c.claim.Room(followedKind(busy)))
 	})
 	c.stocking.Unlock()
-	if size > 0 {
-		s.mu.Lock()
-		c.followLocked(busy, size)
-		s.mu.Unlock()
+	if size == 0 && err == nil {
+		return 0, nil
 	}
+	s.mu.Lock()
+	if c.intake.atUpdate = in.bytes; size > 0 {
+		c.followLocked(busy, size)
+	}
+	s.mu.Unlock()
 	if errors.Is(err, packstore.ErrTooLarge) && ctx.Err() == nil && !c.cache.Receiving() {
 		s.Drop(c)
 		if busy {
@@ -156,11 +185,11 @@ func (s *Set) follow(id string) (fetched uint64, _ error) {
 	if err != nil && ctx.Err() == nil {
 		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
 	}
-	if c.cache.Receiving() {
+	if racing() {
 		fetched = math.MaxInt32
 	}
-	if !c.cache.Provisional().Exists() {
-		s.noteFetched(c, fetched)
+	if !c.cache.Provisional().Exists() || !in.hot {
+		s.noteFetched(c, fetched+in.bytes-in.atUpdate)
 	}
 	return fetched, err
 }

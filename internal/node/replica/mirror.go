@@ -17,7 +17,7 @@ import (
 
 // A follower keeps the block file of an actor that is busy with many files ready to be mounted. See journal/mirrors.md.
 const (
-	// A mirror is updated at each provisional cut, and whenever mirrorLag bytes have been fetched for its actor.
+	// A mirror is updated at each of a hot actor's cuts, and whenever mirrorLag bytes have been fetched for its actor.
 	mirrorLag = 128 << 20
 	// A mirror is dropped once the actor has not been busy for mirrorFor.
 	mirrorFor = 10 * time.Minute
@@ -80,7 +80,7 @@ func (s *Set) keepMirror(c *Copy, stale chan struct{}) {
 }
 
 func (s *Set) updateMirror(c *Copy) error {
-	m, hot := &c.mirror, c.cache.Provisional().Exists()
+	m, hot := &c.mirror, c.cache.Provisional().Exists() && s.intakeOf(c.id).hot
 	ctx, stop := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, mirrorWidth), s.Wave.Yielder())))
 	defer stop()
 	if !hot {

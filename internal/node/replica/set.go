@@ -15,6 +15,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -45,6 +46,7 @@ type Set struct {
 	Config
 	ctx       context.Context
 	following following
+	billed    atomic.Bool
 	// keeping is held while a suspended actor's copy is fetched, and mirroring while the mirror of one that is not hot is updated.
 	keeping, mirroring *semaphore.Weighted
 
