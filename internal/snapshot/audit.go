@@ -55,6 +55,9 @@ func (e *LostError) Unwrap() error { return heads.ErrNotCommitted }
 // Audit deals with a loss in the store before a commit would. It returns [heads.ErrFenced] if the instance must end,
 // and otherwise whether the store still has the last generation that was committed.
 func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
+	if err := w.rejoin(ctx); err != nil {
+		return false, err
+	}
 	cur, err := w.repo.Heads.Read(ctx, w.id)
 	if err != nil {
 		return false, err

@@ -3,9 +3,6 @@ package snapshot
 import (
 	"context"
 	"time"
-
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 const (
@@ -18,7 +15,7 @@ const (
 // AwaitBatch returns when a commit that nobody waits for should begin, or once hurry is closed. It takes 80 ms at most.
 // The instants go by the wall clock, so all workers' commits reach a node of Stet's own store together, and share its syncs and messages.
 func (w *Writer) AwaitBatch(ctx context.Context, cost Stats, hurry <-chan struct{}) {
-	if cost.StoredBytes > mostBatched || w.repo.store.Group(format.HeadPrefix+w.id) == blob.NoGroup {
+	if cost.StoredBytes > mostBatched || !w.carries() {
 		return
 	}
 	select {

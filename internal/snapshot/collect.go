@@ -76,7 +76,8 @@ func (w *Writer) supersedeLocked(u *Upload) {
 		default:
 		}
 	}
-	if w.compaction == u.compaction {
+	// A commit from the spool takes up none, and empties such packs by itself.
+	if w.compaction == u.compaction || u.spooled != nil && w.compaction != nil && w.compaction.moved != nil {
 		w.compaction = nil
 	}
 	for key, forCut := range w.ledger.issued {
@@ -107,6 +108,9 @@ func (w *Writer) followed() []string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	keys := slices.Collect(maps.Keys(w.ledger.issued))
+	if w.tip != nil {
+		keys = slices.AppendSeq(keys, maps.Keys(w.tip.manifest.Packs))
+	}
 	for _, l := range slices.AppendSeq(slices.Clone(w.ledger.superseded), w.lifetimesLocked) {
 		keys = append(keys, l.key)
 	}
@@ -250,7 +254,7 @@ func (c *collector) collect(ctx context.Context) (err error) {
 		c.swept, c.due = time.Now(), time.Time{}
 		return errors.Join(err, c.Sweep(ctx))
 	}
-	if !short && c.repo.store.Group(format.HeadPrefix+c.id) != blob.NoGroup { // What is found now has until the next round to go with a commit.
+	if !short && c.carries() { // What is found now has until the next round to go with a commit.
 		return errors.Join(c.deleteGarbage(ctx), c.findGarbage(ctx))
 	}
 	return errors.Join(err, c.findGarbage(ctx), c.deleteGarbage(ctx))

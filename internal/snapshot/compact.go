@@ -79,6 +79,7 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	var moved format.Index
 	from := base.index.In(c.victims)
 	p, err := w.withPacker(blob.Patient(ctx), false, func(p *packer) (err error) {
+		p.beside = w.Beside
 		moved, err = p.move(from)
 		return err
 	})

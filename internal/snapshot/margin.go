@@ -232,3 +232,20 @@ func (a allowance) admit(u *Upload) error {
 	}
 	return nil
 }
+
+// RoomForBacklog returns the room that the store must keep if the newest provisional cut is to be committed, here or by a follower.
+func (w *Writer) RoomForBacklog() int64 {
+	backlog, ahead := w.Backlog()
+	if !ahead {
+		return 0
+	}
+	w.mu.Lock()
+	size := w.newestLocked().weight.Stored
+	w.mu.Unlock()
+	return int64(backlog.StoredBytes) + max(size, w.repo.charges.of(w.id))/marginParts + grace
+}
+
+// HasRoomFor reports whether the store, when it last said, could take so many bytes besides that cut.
+func (w *Writer) HasRoomFor(ctx context.Context, bytes int64) bool {
+	return w.repo.store.Free(ctx, math.MaxInt64)-bytes >= w.RoomForBacklog()
+}

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
@@ -93,14 +94,9 @@ func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
 			u, err := promote(bg)
 			must(t, err)
 			_, err = p.Commit(bg, u, CommitOptions{})
-			must(t, errors.Join(err, p.shed(bg, nil), p.Sweep(bg)))
+			must(t, errors.Join(err, p.Sweep(bg), differs(p.all.WithCache(p.cacheDir), p.follower.Provisional().Manifest, p.now)))
+			must(t, errors.Join(p.shed(bg, nil), p.Sweep(bg)))
 			headHolds(t, p.all, "a", promoted)
-			if _, ahead := p.Backlog(); ahead && random.IntN(2) == 0 {
-				offer, err := p.Respool(bg, func(string) {})
-				must(t, err)
-				p.deliver(offer)
-				must(t, differs(p.all.WithCache(p.cacheDir), offer.Manifest, p.now))
-			}
 			promote = nil
 		}
 		for cut := range uint64(80) {
@@ -128,7 +124,7 @@ func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
 				finish()
 			}
 			if _, ahead := p.Backlog(); ahead && promote == nil && random.IntN(4) == 0 {
-				promote, promoted = p.Promote(Promotion{}), p.now.clone()
+				promote, promoted = p.TakeSpooled(Taking{}), p.now.clone()
 			}
 		}
 		finish()
@@ -199,7 +195,7 @@ func TestADamagedSpoolHasItsSpacesSavedAgain(t *testing.T) {
 	p.write("m", 0, 10, 3)
 	p.spoolCut()
 	spoil(t, p.spoolDir)
-	if _, err := p.Promote(Promotion{})(bg); err == nil || p.MayRunAhead() {
+	if _, err := p.TakeSpooled(Taking{})(bg); err == nil || p.MaySpool() {
 		t.Fatalf("the writer may go on after a promotion that ended with %v", err)
 	}
 	_, err := p.upload(bg)
@@ -216,24 +212,57 @@ func TestTheNextWorkerBuildsOnTheSpool(t *testing.T) {
 	p.write("m", 0, 100, 3)
 	p.discard("m", 200, 10)
 	p.spoolCut()
-	next := resume(t, p.all, p.Head(), p.now)
-	if must(t, next.UseSpool(bg, packstore.NewSpool(p.spoolDir))); next.MayRunAhead() {
-		t.Error("it may run ahead before it has committed")
-	}
-	next.write("m", 50, 100, 5)
-	next.save(t)
-	headHolds(t, p.all, "a", next.now)
+	must(t, p.reopen())
+	p.write("m", 50, 100, 5)
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
 
-	// This worker dies between a promotion's commit and the next note in the spool.
-	p.instance = next
+	// This worker dies between a commit and the next note in the spool.
+	p.commitUnderTheCut()
+	if must(t, p.reopen()); !p.MaySpool() {
+		t.Error("the next worker may not spool before it has committed")
+	}
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
+
+	// Nothing then shows that the spool's cut is the newer one.
+	p.commitUnderTheCut()
+	p.rewriteHead(dropSequences)
+	if err := p.reopen(); !errors.Is(err, ErrSpoolLost) {
+		t.Errorf("a spool on an older generation that has no sequence gives %v", err)
+	}
+}
+
+// The worker has died between a commit's swap and the removal of its note.
+func TestTheNextWorkerDropsASpoolThatIsCommitted(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 100, 3)
 	p.spoolCut()
-	u, err := p.Promote(Promotion{})(bg)
+	p.write("m", 50, 100, 5)
+	u, err := p.upload(bg)
 	must(t, err)
-	p.spoolCut()
-	h, err := p.Commit(bg, u, CommitOptions{})
-	must(t, err)
-	if err := resume(t, p.all, h, p.now).UseSpool(bg, packstore.NewSpool(p.spoolDir)); !errors.Is(err, ErrSpoolLost) {
-		t.Errorf("a spool that builds on an older generation gives %v", err)
+	p.Swap(bg, u, CommitOptions{})
+	clear(p.pending)
+	must(t, p.reopen())
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
+}
+
+func TestSequencesRiseWithoutAClock(t *testing.T) {
+	p := newPair(t)
+	last := p.Head().Latest().Cut.Sequence
+	for i := range 4 {
+		must(t, p.reopen())
+		p.clock = time.Unix(0, 0)
+		now := p.spoolCut().Cut
+		if i%2 == 0 {
+			p.save(t)
+			now = p.Head().Latest().Cut
+		}
+		if now.Sequence <= last {
+			t.Fatalf("%d follows %d", now.Sequence, last)
+		}
+		last = now.Sequence
 	}
 }
 
@@ -256,9 +285,9 @@ func TestAfterARecoveryAWriterCommitsBeforeItRunsAhead(t *testing.T) {
 	must(t, err)
 	_, err = p.Audit(bg)
 	must(t, err)
-	before := p.MayRunAhead()
-	if p.save(t); before || !p.MayRunAhead() {
-		t.Errorf("it may before the commit: %t, and after: %t", before, p.MayRunAhead())
+	before := p.MaySpool()
+	if p.save(t); before || !p.MaySpool() {
+		t.Errorf("it may before the commit: %t, and after: %t", before, p.MaySpool())
 	}
 }
 
@@ -302,27 +331,23 @@ func TestAMovesTargetIsStockedWhileItTakesProvisionalCuts(t *testing.T) {
 	}
 }
 
-func TestAFollowerHasTheNewestCutOnBothSidesOfAPromotionsCommit(t *testing.T) {
-	for _, lands := range []bool{false, true} {
-		p := newPair(t)
-		p.write("m", 0, 200, 3)
-		p.spoolCut()
-		promote := p.Promote(Promotion{})
-		p.write("m", 100, 200, 5)
-		p.deliver(p.spoolCut())
-		u, err := promote(bg)
-		must(t, err)
-		early, err := p.OfferEarly(bg, u, func(string) {})
-		must(t, err)
-		if p.deliver(early); lands {
-			_, err = p.Commit(bg, u, CommitOptions{})
-			must(t, errors.Join(err, p.shed(bg, nil)))
+func TestASpoolOfManySmallCutsHasFewPacks(t *testing.T) {
+	p := newPair(t)
+	for i := range uint64(3 * mostSmallSpooled) {
+		p.write("m", i, 1, 3)
+		if n := len(p.spoolCut().Packs); n > mostSmallSpooled+2 {
+			t.Fatalf("cut %d has %d packs", i, n)
 		}
-		_, _, err = p.follower.Follow(bg, func(uint64) uint64 { return Unlimited })
-		must(t, err)
-		p.takeOver()
-		headHolds(t, p.all, "a", p.now)
 	}
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
+}
+
+func (o *Offer) size() (bytes uint64) {
+	for _, whole := range o.Packs {
+		bytes += whole.Length
+	}
+	return bytes
 }
 
 func TestACutHasFewDeadPagesWhileTheStoreIsShortOfRoom(t *testing.T) {
@@ -339,13 +364,67 @@ func TestACutHasFewDeadPagesWhileTheStoreIsShortOfRoom(t *testing.T) {
 	}
 }
 
-// restart carries the pair's writer on as its next worker would.
+// restart carries the pair's writer on as its next worker would without the store, and reopen as it would with that.
 func (p *pair) restart(r *Repo) error {
-	w, err := r.ResumeWriter(bg, nil, packstore.NewSpool(p.spoolDir), nil)
+	w, err := r.ResumeWriter(bg, nil, packstore.NewSpool(p.spoolDir), p.Head().Generation)
 	if err == nil {
 		p.Writer = w
 	}
 	return err
+}
+
+func (p *pair) reopen() (err error) {
+	if p.Writer, _, err = p.all.NewWriter(bg, p.Head()); err != nil {
+		return err
+	}
+	return p.UseSpool(bg, packstore.NewSpool(p.spoolDir))
+}
+
+// storeDown returns a repo that has nothing of the pair's.
+func (p *pair) storeDown() *Repo { return NewRepo(blobtest.NewMemory()).WithVersion(p.repo.cluster) }
+
+func TestARestartJustAfterACommitLeavesTheFollowerItsCuts(t *testing.T) {
+	for name, commit := range map[string]func(*pair){
+		"of the newest cut": func(p *pair) {
+			p.streamOne()
+			u, err := p.TakeSpooled(Taking{})(bg)
+			must(t, err)
+			_, err = p.Commit(bg, u, CommitOptions{})
+			must(t, err)
+		},
+		"of an earlier cut": (*pair).commitUnderTheCut,
+		"of a fresh cut": func(p *pair) {
+			p.streamOne()
+			p.save(t)
+		},
+		"that the worker remembers as it stops": func(p *pair) {
+			p.save(t)
+			must(t, p.Remember())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			commit(p)
+			if must(t, p.restart(p.storeDown())); !p.MaySpool() {
+				t.Fatal("the next worker may not spool")
+			}
+			p.write("m", 20, 300, 9)
+			p.deliver(p.spoolCut())
+			must(t, p.restart(p.all))
+			p.takeOver()
+			headHolds(t, p.all, "a", p.now)
+		})
+	}
+}
+
+func TestNoWriterResumesFromAGenerationThatIsOutdated(t *testing.T) {
+	p := newPair(t)
+	must(t, p.Remember())
+	p.Writer = resume(t, p.all, p.Head(), p.now).Writer // It knows nothing of the spool, as an earlier release would not.
+	p.save(t)
+	if p.restart(p.all) == nil {
+		t.Error("it has resumed")
+	}
 }
 
 func TestTheNextWorkerRunsAheadWithoutTheStore(t *testing.T) {
@@ -354,8 +433,8 @@ func TestTheNextWorkerRunsAheadWithoutTheStore(t *testing.T) {
 		p.write("m", 100*cut, 150, cut+3)
 		p.discard("m", 500-cut, 1)
 		p.deliver(p.spoolCut())
-		must(t, p.restart(NewRepo(blobtest.NewMemory()).WithVersion(p.repo.cluster)))
-		if !p.MayRunAhead() {
+		must(t, p.restart(p.storeDown()))
+		if !p.MaySpool() {
 			t.Fatal("it may not run ahead")
 		}
 	}
@@ -377,7 +456,7 @@ func TestAResumedWriterCommitsOnTheHeadAsItIsNow(t *testing.T) {
 			p.save(t)
 		} else {
 			p.spoolCut()
-			u, err := p.Promote(Promotion{})(bg)
+			u, err := p.TakeSpooled(Taking{})(bg)
 			must(t, errors.Join(err, p.shed(bg, nil)))
 			_, err = p.Commit(bg, u, CommitOptions{})
 			must(t, err)
@@ -389,105 +468,113 @@ func TestAResumedWriterCommitsOnTheHeadAsItIsNow(t *testing.T) {
 	}
 }
 
+// A commit takes a fresh cut or a spooled one. Its swap lands or not, while cuts go on and workers restart. The last one dies, or commits on.
 func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
-	for _, lands := range []bool{false, true} {
-		p := newPair(t)
-		p.write("m", 0, 200, 3)
-		p.spoolCut()
-		u, err := p.Promote(Promotion{})(bg)
-		must(t, err)
+	for seed := range uint64(64) {
+		p, random, fill := newPair(t), rand.New(rand.NewPCG(seed, 2)), uint64(2)
+		lands, dies, fresh, restarts := seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0
+		p.largeState = true
+		change := func() {
+			for range 6 {
+				fill++
+				p.write("m", random.Uint64N(512), 1+random.Uint64N([]uint64{8, 300}[seed>>4&1]), fill)
+			}
+			p.edit("m", random.Uint64N(512), 40, 1<<random.UintN(format.PageParts), 1)
+			p.discard("m", random.Uint64N(512), 2)
+			p.borrow("n", "m", random.Uint64N(512), 1+random.Uint64N(60))
+		}
+		stream := func(cuts int) {
+			for range cuts {
+				change()
+				p.deliver(p.spoolCut())
+			}
+		}
+		upload := func() *Upload {
+			stream(random.IntN(3))
+			if fresh {
+				change()
+				u, err := p.upload(bg)
+				must(t, err)
+				return u
+			}
+			stream(1)
+			u, err := p.TakeSpooled(Taking{Hasty: random.IntN(3) == 0})(bg)
+			must(t, err)
+			return u
+		}
+		sweep := func() { must(t, errors.Join(p.Sweep(bg), p.all.GC.Sweep(bg, "a"))) }
+		commit := func(u *Upload, want model) {
+			_, err := p.Commit(bg, u, CommitOptions{})
+			must(t, errors.Join(err, p.shed(bg, nil)))
+			sweep()
+			headHolds(t, p.all, "a", want)
+		}
+		for range random.IntN(6) { // So that the next also empties packs of its base.
+			u := upload()
+			commit(u, p.now)
+			clear(p.pending)
+		}
+
+		u, uploaded := upload(), p.now.clone()
 		ctx, cancel := context.WithCancel(bg)
 		if !lands {
 			cancel()
 		}
 		p.Swap(ctx, u, CommitOptions{})
-		cancel()
-		for cut := range uint64(3) {
-			p.write("m", 100+50*cut, 100, cut+5)
-			offer := p.spoolCut()
-			early, err := p.OfferEarly(bg, u, func(string) {})
+		if cancel(); fresh {
+			offer, err := p.SpoolUpload(bg, u, func(string) {})
 			must(t, err)
-			p.deliver(early)
+			clear(p.pending)
 			p.deliver(offer)
 		}
-		if h, _ := p.all.Heads.Get(bg, "a"); h.Has(u.Kept()) != lands {
-			t.Fatalf("the head has generation %d", h.Generation)
+		stream(1)
+		for i := 0; restarts && i <= random.IntN(3); i++ {
+			if must(t, p.restart(p.storeDown())); !p.MaySpool() {
+				t.Fatalf("seed %d: the next worker may not spool", seed)
+			}
+			stream(random.IntN(3))
+			must(t, p.restart(p.all))
+			sweep()
 		}
-		must(t, p.restart(p.all))
-		if left, _ := p.Unfinished(); left == nil || left.ref != u.ref {
-			t.Fatal("a writer has resumed, and does not know that its base is in doubt")
+		if !dies && !restarts {
+			commit(u, uploaded)
+		}
+		if !dies {
+			u := upload()
+			commit(u, p.now)
+			clear(p.pending)
+			stream(1)
 		}
 		p.takeOver()
 		headHolds(t, p.all, "a", p.now)
 	}
 }
 
-// The swap lands before the restarts or after them, and the last worker dies before it knows, or commits on.
-func TestTheNextWorkerFinishesASwapThatIsInDoubt(t *testing.T) {
-	for seed := range uint64(24) {
-		p, random, fill := newPair(t), rand.New(rand.NewPCG(seed, 2)), uint64(2)
-		lands, dies := seed&1 != 0, seed&2 != 0
-		change := func() {
-			for range 6 {
-				fill++
-				p.write("m", random.Uint64N(512), 1+random.Uint64N(80), fill)
-			}
-			p.edit("m", random.Uint64N(512), 40, 1<<random.UintN(format.PageParts), 1)
-			p.discard("m", random.Uint64N(512), 2)
+func TestADeadWorkersSwapCannotLandUnderItsSuccessorsUpload(t *testing.T) {
+	p := newPair(t)
+	p.streamOne()
+	u, err := p.TakeSpooled(Taking{})(bg)
+	must(t, err)
+	var late func() error
+	ctx, cancel := context.WithCancel(bg)
+	defer cancel()
+	p.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key != format.HeadPrefix+"a" || op.Verb == "get" {
+			return apply()
 		}
-		promote := func() *Upload {
-			for range 2 {
-				change()
-				p.spoolCut()
-			}
-			u, err := p.Promote(Promotion{Hasty: random.IntN(3) == 0})(bg)
-			must(t, err)
-			return u
-		}
-		commit := func(u *Upload, want model) {
-			_, err := p.Commit(bg, u, CommitOptions{})
-			must(t, errors.Join(err, p.shed(bg, nil), p.Sweep(bg), p.all.GC.Sweep(bg, "a")))
-			headHolds(t, p.all, "a", want)
-		}
-		cutOnBothBases := func(u *Upload) {
-			change()
-			offer := p.spoolCut()
-			early, err := p.OfferEarly(bg, u, func(string) {})
-			must(t, err)
-			p.deliver(early)
-			p.deliver(offer)
-		}
-		for range random.IntN(4) { // So that the next also empties packs of its base.
-			commit(promote(), p.now)
-		}
-
-		u, promoted := promote(), p.now.clone()
-		ctx, cancel := context.WithCancel(bg)
-		if !lands {
-			cancel()
-		}
-		p.Swap(ctx, u, CommitOptions{Memo: []byte("memo")})
+		late = apply
 		cancel()
-		cutOnBothBases(u)
-		for range 1 + random.IntN(3) {
-			must(t, p.restart(p.all))
-			var memo []byte
-			if u, memo = p.Unfinished(); u == nil || string(memo) != "memo" || !p.MayRunAhead() {
-				t.Fatalf("seed %d: it inherits %v with %q, or may not run ahead", seed, u, memo)
-			}
-			p.Swap(ctx, u, CommitOptions{Memo: memo})
-			must(t, errors.Join(p.Sweep(bg), p.all.GC.Sweep(bg, "a")))
-			for range random.IntN(3) {
-				cutOnBothBases(u)
-			}
-		}
-		if !dies {
-			commit(u, promoted)
-			commit(promote(), p.now)
-			change()
-			p.deliver(p.spoolCut())
-		}
-		p.takeOver()
-		headHolds(t, p.all, "a", p.now)
+		return context.Canceled
+	})
+	p.Swap(ctx, u, CommitOptions{})
+	p.store.SetFault(nil)
+	must(t, p.restart(p.all))
+	p.write("m", 5, 10, 5)
+	u, err = p.upload(bg)
+	if must(t, err); late() == nil {
+		t.Error("it has landed")
 	}
+	_, err = p.Commit(bg, u, CommitOptions{})
+	must(t, err)
+	headHolds(t, p.all, "a", p.now)
 }

@@ -4,221 +4,218 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
-// This file lets the next worker carry on a writer that runs ahead, without asking the store.
+// This file lets the next worker carry on an instance's stream, if need be without the store.
+//
+// The instance's volume forgets the changes of each cut that is spooled or committed. So the next cut builds on the one that the
+// spool's note names, and without a note on the last generation. A commit that a worker leaves in doubt is never repeated:
+// its cut is still in the spool or in the volume's changes, and the next commit stores whatever the head then lacks.
 
-// A baseCopy is all that such a writer knows from the store. A provisional cut leaves it in the spool, and
-// the beginning and the end of a commit take it away. So no swap but the one that it names can have replaced its base.
-type baseCopy struct {
-	// Head is JSON, and Recovery the last after which the base was found in the store.
+// ErrSpoolLost means that an earlier worker had taken provisional cuts, whose changes are now in no generation and cannot be read.
+var ErrSpoolLost = errors.New("the cuts that an earlier worker had spooled cannot be used")
+
+// A headCopy is the head as the writer has last booked it. It is kept under headName, with copies of that generation's manifest and layers.
+type headCopy struct {
+	// Head is JSON, and Recovery the last after which its newest generation was found in the store.
 	Head     []byte
 	Recovery string
-	Manifest format.Manifest
-	// Layers has those of the base, the tip and the swap that are not in the spool. Later tips on that base read no others.
-	Layers []layerCopy
-	// Swap is nil unless one is under way.
-	Swap *swapCopy
 }
 
-// A pendingSwap is that of a commit which has begun and is not booked.
-type pendingSwap struct {
-	upload *Upload
-	memo   []byte
-}
+const headName = "head"
 
-// A swapCopy is the pendingSwap of a promotion.
-type swapCopy struct {
-	Ref format.Ref
-	Cut heads.CutID
-	// Next is the manifest at Ref, and Promoted that of the provisional cut which it holds.
-	Next, Promoted format.Manifest
-	Changed        uint64
-	Moved          []relocatedCopy
-	Memo           []byte
-	// Pack, if not empty, is in no store yet: the swap itself carries it to PackKey.
-	PackKey string
-	Pack    []byte
-}
-
-type relocatedCopy struct {
-	From, To format.Ref
-	Pages    uint32
-	Codec    format.Codec
-	Live     uint64
-	First    int
-}
-
-func (s *pendingSwap) copy() *swapCopy {
-	u := s.upload
-	c := &swapCopy{
-		Ref: u.ref, Cut: u.cut, Next: u.next.manifest, Promoted: u.promoted.manifest, Changed: u.promoted.changed,
-		Memo: s.memo, PackKey: u.deferred.PackKey, Pack: u.deferred.Pack,
-	}
-	for from, r := range u.moved {
-		c.Moved = append(c.Moved, relocatedCopy{from, r.to.Ref, r.to.Pages, r.to.Codec, r.live, r.first})
-	}
-	return c
-}
-
-// open undoes [pendingSwap.copy], given the generation of Next.
-func (c *swapCopy) open(next *baseline) *pendingSwap {
-	moved, frames := relocation{}, map[format.Ref]*format.Frame{}
-	for _, r := range c.Moved {
-		if frames[r.To] == nil {
-			frames[r.To] = &format.Frame{Ref: r.To, Pages: r.Pages, Codec: r.Codec}
-		}
-		moved[r.From] = &relocated{to: frames[r.To], live: r.Live, first: r.First}
-	}
-	promoted := &tip{baseline: &baseline{manifest: c.Promoted}, changed: c.Changed}
-	return &pendingSwap{memo: c.Memo, upload: &Upload{
-		Stats: Stats{ChangedBytes: c.Changed}, Generation: c.Next.Generation, cut: c.Cut, next: next, ref: c.Ref,
-		deferred: blob.Commit{PackKey: c.PackKey, Pack: c.Pack}, promoted: promoted, moved: moved,
-	}}
-}
-
-type layerCopy struct {
-	Ref    format.Ref
-	Stored format.StoredLayer
-}
-
-// copyBase gives the spool a baseCopy for a tip, unless it has one.
-func (w *Writer) copyBase(tip *baseline) error {
-	w.copying.Lock()
-	defer w.copying.Unlock()
-	swap := w.swapping
-	if w.spool.HasBase() || swap != nil && swap.upload.promoted == nil {
+// Remember leaves the next worker what it needs to go on while the store is down. A writer does so by itself, except after a commit
+// that has had no provisional cut to store, on Stet's own store. Those are too many, and must stay cheap.
+func (w *Writer) Remember() error {
+	if w.spool == nil || w.spool.HasCopy(headName) {
 		return nil
 	}
 	w.mu.Lock()
-	head, base, audited := w.head.Head, w.base, w.audited
+	head, base, recovery := w.head.Head, w.base, w.audited.recovery
 	w.mu.Unlock()
-	c := baseCopy{Recovery: audited.recovery, Manifest: base.manifest}
-	layers := slices.Concat(base.layers, tip.layers)
-	if swap != nil {
-		c.Swap, layers = swap.copy(), append(layers, swap.upload.next.layers...)
+	if base.manifest.Generation == 0 {
+		return nil
 	}
-	for _, l := range layers {
-		if len(w.spool.Among([]string{l.Ref.Key})) == 0 && c.layer(l.Ref) == nil {
-			c.Layers = append(c.Layers, layerCopy{l.Ref, l.Index.Columns()})
-		}
+	encoded, err := json.Marshal(head)
+	if err == nil {
+		err = w.copyRecords(head.Latest().Manifest, base, nil)
 	}
-	var err error
-	if c.Head, err = json.Marshal(head); err != nil {
+	if err != nil {
 		return err
 	}
-	return w.spool.KeepBase(c)
+	return w.spool.KeepCopy(headName, headCopy{encoded, recovery})
 }
 
-// setSwapping notes the commit that is about to be sent, or with nil that it is booked, and takes away the baseCopy that this outdates.
-func (w *Writer) setSwapping(swap *pendingSwap) {
-	w.copying.Lock()
-	defer w.copying.Unlock()
-	repeated := swap != nil && w.swapping != nil && swap.upload == w.swapping.upload
-	if w.swapping = swap; !repeated && w.spool != nil && w.spool.HasBase() {
-		w.spool.DropBase()
+// copyRecords keeps copies of the manifest at ref and the layers of g, except those in some packs.
+func (w *Writer) copyRecords(ref format.Ref, g *baseline, except []format.Ref) (err error) {
+	lacks := func(ref format.Ref) bool {
+		return !w.spool.HasCopy(packstore.RecordName(ref)) && !slices.ContainsFunc(except, func(whole format.Ref) bool { return whole.Key == ref.Key })
+	}
+	if lacks(ref) {
+		err = w.spool.KeepCopy(packstore.RecordName(ref), g.manifest)
+	}
+	for _, l := range g.layers {
+		if err == nil && lacks(l.Ref) {
+			err = w.spool.KeepCopy(packstore.RecordName(l.Ref), l.Index.Columns())
+		}
+	}
+	return err
+}
+
+// note tells the next worker that the cut of an offer, which is g, is the newest.
+func (w *Writer) note(g *baseline, o *Offer) error {
+	_ = errors.Join(w.Remember(), w.copyRecords(o.Manifest, g, o.Packs)) // Without those, it asks the store.
+	err := w.spool.Note(packstore.Note{Ref: o.Manifest, Packs: o.Packs, Ran: o.Ran, Changed: o.Changed, Sequence: o.Cut.Sequence, Recovery: o.Recovery})
+	if err == nil {
+		w.noted = append(slices.Clone(g.manifest.Layers), o.Manifest)
+	}
+	return err
+}
+
+// settleSpool follows a commit.
+func (w *Writer) settleSpool(remember bool) {
+	w.mu.Lock()
+	ahead, base, ref := w.tip != nil, w.base, w.head.Latest().Manifest
+	w.mu.Unlock()
+	if remember {
+		_ = w.copyRecords(ref, base, nil) // First, so that the spool is without a head for no longer than it must be.
+	}
+	w.spool.DropCopy(headName) // Without the note, its generation would pass for the newest cut.
+	if !ahead {
+		w.spool.Clear()
+		w.noted = nil
+	}
+	if remember {
+		_ = w.Remember() // Otherwise the next worker asks the store.
+		names := []string{headName}
+		for _, ref := range slices.Concat(base.manifest.Layers, w.noted, []format.Ref{ref}) {
+			names = append(names, packstore.RecordName(ref))
+		}
+		w.spool.RetainCopies(names)
 	}
 }
 
-// Unfinished returns the promotion whose swap an earlier worker has left in doubt, with its [CommitOptions.Memo], or nil.
-// A resumed writer must commit it again before any upload, promotion or audit. Its swap then lands at most once.
-func (w *Writer) Unfinished() (_ *Upload, memo []byte) {
-	w.copying.Lock()
-	defer w.copying.Unlock()
-	if w.swapping == nil {
-		return nil, nil
+// UseSpool gives a new writer a spool. If an earlier worker has left a cut there, the first cut's changes must be against that.
+// After [ErrSpoolLost] they must hold all that can have changed since the last commit, and the caller clears the spool once it has seen to that.
+func (w *Writer) UseSpool(ctx context.Context, spool *packstore.Spool) error {
+	w.spool, w.repo = spool, w.repo.on(w.repo.Packs.WithSpool(spool))
+	if spool.ReadCopy(headName, &headCopy{}) == nil {
+		spool.DropCopy(headName)
 	}
-	return w.swapping.upload, w.swapping.memo
+	return w.takeUpSpool(ctx)
 }
 
-// describes reports whether now has the newest generation of copied, which is c's head, or that of c's swap.
-func (c *baseCopy) describes(copied, now heads.Head) bool {
-	awaited := func(generation uint64, base format.Ref) bool {
-		return heads.Provisional{Kept: heads.Kept{Generation: generation}, Base: base, Recovery: c.Recovery}.Awaited(now)
+// takeUpSpool makes the cut that an earlier worker has noted the tip, unless that has been committed.
+func (w *Writer) takeUpSpool(ctx context.Context) error {
+	note, err := w.spool.Reopen()
+	last := w.head.Latest().Cut
+	ordered := note.Sequence > 0 && last.Epoch == w.epoch
+	w.sequence = max(w.sequence, note.Sequence)
+	if err == nil && note.Ref == (format.Ref{}) || ordered && note.Sequence <= last.Sequence && w.base.manifest.Generation > 0 {
+		w.spool.Clear()
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
 	}
-	return awaited(copied.NextGeneration(), copied.Latest().Manifest) || c.Swap != nil && awaited(c.Swap.Next.Generation+1, c.Swap.Ref)
-}
-
-func (c *baseCopy) layer(ref format.Ref) *format.StoredLayer {
-	if i := slices.IndexFunc(c.Layers, func(l layerCopy) bool { return l.Ref == ref }); i >= 0 {
-		return &c.Layers[i].Stored
+	g, err := w.repo.openIndex(ctx, note.Ref)
+	switch {
+	case packstore.Lost(err):
+		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
+	case err != nil:
+		return err
+	case w.base.manifest.Generation == 0 || !ordered && g.manifest.Generation != w.head.NextGeneration():
+		return ErrSpoolLost
 	}
+	w.tip = &tip{baseline: g, changed: note.Changed, ages: map[string]int64{}}
+	for _, whole := range note.Packs {
+		w.tip.ages[whole.Key] = 1
+	}
+	w.noted, w.audited.recovery, w.zero = append(slices.Clone(g.manifest.Layers), note.Ref), note.Recovery, time.Now().Add(-max(note.Ran, w.head.Ran))
 	return nil
 }
 
-// open returns the generation of m, whose layers are in c or in the spool that packs reads.
-func (c *baseCopy) open(ctx context.Context, packs *packstore.Store, m format.Manifest) (*baseline, error) {
-	g := &baseline{manifest: m}
-	for _, ref := range m.Layers {
-		stored := c.layer(ref)
-		if stored == nil {
-			if err := packs.Record(ctx, ref, &stored); err != nil {
-				return nil, err
-			}
-		}
-		index, err := stored.Index()
-		if err != nil {
-			return nil, err
-		}
-		g.layers, g.index = append(g.layers, format.Layer{Index: index, Ref: ref}), g.index.Under(index, true)
+func (r *Repo) openIndex(ctx context.Context, ref format.Ref) (*baseline, error) {
+	g, err := r.Packs.OpenIndex(ctx, ref)
+	if err != nil {
+		return nil, err
 	}
-	return g, nil
+	return &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}, nil
 }
 
-var errOtherBase = errors.New("the head has changed since the last provisional cut")
-
-// ResumeWriter carries on the writer that an earlier worker has left ahead of the store, which it does not ask.
-// The first cut's changes must be against the spool's, and must be spooled before any promotion. Now is the head, if the caller knows it.
-// See [Writer.Unfinished] too. After an error, [Repo.NewWriter] and [Writer.UseSpool] may still work.
-func (r *Repo) ResumeWriter(ctx context.Context, ring *keyring.Ring, spool *packstore.Spool, now *heads.Head) (*Writer, error) {
-	var c baseCopy
+// ResumeWriter is [Repo.NewWriter] and [Writer.UseSpool] without the store, from what an earlier worker has left: see [Writer.Remember].
+// Booked is the last generation that any worker is known to have committed for the instance. After an error, those two may still work.
+func (r *Repo) ResumeWriter(ctx context.Context, ring *keyring.Ring, spool *packstore.Spool, booked uint64) (*Writer, error) {
+	var c headCopy
 	var head heads.Head
-	note, err := spool.Reopen(&c)
+	err := spool.ReadCopy(headName, &c)
 	if err == nil {
 		err = json.Unmarshal(c.Head, &head)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if now != nil && !c.describes(head, *now) {
-		return nil, errOtherBase
+	} else if head.Generation < booked {
+		return nil, fmt.Errorf("the spool knows generation %d, and not %d", head.Generation, booked)
 	}
 	r = r.on(r.Packs.WithRing(ring).WithSpool(spool))
-	manifest, err := r.Packs.Manifest(ctx, note.Ref)
+	base, err := r.openIndex(ctx, head.Latest().Manifest)
 	if err != nil {
-		return nil, err
-	}
-	base, baseErr := c.open(ctx, r.Packs, c.Manifest)
-	newest, err := c.open(ctx, r.Packs, manifest)
-	if err := errors.Join(baseErr, err); err != nil {
 		return nil, err
 	}
 	head.Ring = ring
 	w := r.writerOn(heads.Tagged{Head: head}, ring, base)
-	w.spool, w.resumed, w.audited, w.zero = spool, true, lossNews{recovery: c.Recovery}, time.Now().Add(-note.Ran)
-	if c.Swap != nil {
-		next, err := c.open(ctx, r.Packs, c.Swap.Next)
-		if err != nil {
-			return nil, err
-		}
-		w.swapping = c.Swap.open(next)
-	}
-	w.tip = &tip{baseline: newest, changed: note.Changed, ages: map[string]int64{}}
-	for _, whole := range note.Packs {
-		w.tip.ages[whole.Key] = 1
+	w.spool, w.adrift, w.audited = spool, true, lossNews{recovery: c.Recovery}
+	if err := w.takeUpSpool(ctx); err != nil {
+		return nil, err
 	}
 	return w, nil
 }
 
-// tagged returns cur, or the head in the store if cur is from a baseCopy, on which no swap can be conditional.
+// rejoin finds out what has become of the commit that the worker before a resumed writer may have left in doubt.
+// Its swap changes nothing, except that such a commit can no longer land.
+func (w *Writer) rejoin(ctx context.Context) error {
+	w.mu.Lock()
+	adrift, known := w.adrift, w.head.Head
+	w.mu.Unlock()
+	if !adrift {
+		return nil
+	}
+	cur, err := w.repo.Heads.Existing(ctx, w.id)
+	if err == nil {
+		cur, err = w.repo.Heads.Swap(ctx, cur, w.Stalled, func(h *heads.Head, _ bool) error {
+			if !w.owns(*h) {
+				return heads.ErrDone
+			}
+			return nil
+		})
+	}
+	var landed *baseline
+	if err == nil && w.owns(cur.Head) && cur.CutByOwner() && cur.Generation == known.NextGeneration() {
+		landed, err = w.repo.openIndex(ctx, cur.Latest().Manifest)
+		if packstore.Lost(err) {
+			landed, err = &baseline{}, nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read the head: %w", err)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.adrift = false; landed != nil { // Any other change is for a swap or an audit to judge, as if no worker had restarted.
+		w.adoptLocked(cur)
+		w.base = landed
+	}
+	return nil
+}
+
+// tagged returns cur, or the head in the store if cur is from a headCopy, on which no swap can be conditional.
 func (w *Writer) tagged(ctx context.Context, cur heads.Tagged) (heads.Tagged, error) {
 	if cur.ETag != "" {
 		return cur, nil

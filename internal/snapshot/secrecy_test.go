@@ -87,7 +87,7 @@ func TestAForkOpensNothingThatItsParentWritesLater(t *testing.T) {
 	p, control := encryptedPair(t)
 	p.write("m", 0, 100, 3)
 	p.spoolCut()
-	forked, promote := p.now.clone(), p.Promote(Promotion{})
+	forked, promote := p.now.clone(), p.TakeSpooled(Taking{})
 	p.write("m", 0, 100, 5)
 	later := p.spoolCut().Packs
 	u, err := promote(bg)

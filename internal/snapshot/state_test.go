@@ -42,7 +42,7 @@ func TestNoCommittedStateHasItsBaseInTheSpool(t *testing.T) {
 			p.deliver(p.spoolCut())
 		}
 		if round%2 == 0 {
-			u, err := p.Promote(Promotion{})(bg)
+			u, err := p.TakeSpooled(Taking{})(bg)
 			must(t, err)
 			_, err = p.Commit(bg, u, CommitOptions{})
 			must(t, err)

@@ -65,7 +65,7 @@ func (p *pair) streamOne() heads.Provisional {
 func (p *pair) commitUnderTheCut() {
 	p.write("m", 0, 200, 3)
 	p.spoolCut()
-	promote := p.Promote(Promotion{})
+	promote := p.TakeSpooled(Taking{})
 	p.write("m", 100, 200, 5)
 	p.deliver(p.spoolCut())
 	u, err := promote(bg)

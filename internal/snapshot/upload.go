@@ -27,7 +27,7 @@ type Cut struct {
 	Needs     json.RawMessage
 	Footprint format.Footprint
 	At        time.Time
-	// Sequence is that of its [heads.CutID], or 0 for content that is no cut of a running instance.
+	// Sequence is the least that its [heads.CutID] may have. It must exceed those of all cuts that earlier workers have taken of the instance.
 	Sequence uint64
 	// Name is the one that its commit will give it.
 	Name string
@@ -57,18 +57,22 @@ type Upload struct {
 	// Generation is the number that it will have.
 	Generation uint64
 
-	cut  heads.CutID
-	next *baseline
-	ref  format.Ref
+	// cut has no changes.
+	cut   Cut
+	epoch uint64
+	// churn adds up the changes of all cuts since the last generation.
+	churn uint64
+	next  *baseline
+	ref   format.Ref
 	// growth is what it adds to all that stays stored.
 	growth int64
 	// deferred holds its one pack, if that has not been stored.
 	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
-	// promoted is the provisional cut that it holds, if it was made of one, and moved says where that one's pages now are.
-	promoted *tip
-	moved    relocation
+	// spooled is the provisional cut that it holds, or nil, and moved says where that one's pages now are.
+	spooled *tip
+	moved   relocation
 }
 
 // A baseline is a generation as its writer knows it: what the next cut's changes are against.
@@ -89,34 +93,111 @@ type baseline struct {
 	refused allowance
 }
 
-// Upload stores cut as the successor of the last committed generation.
-// After an error nothing has changed, and the next cut must include this one's changes,
+// Upload stores cut, with all that the store lacks of the cuts before, as the successor of the last committed generation.
+// It spares the cut the spool. After an error nothing has changed, and the next cut must include this one's changes,
 // and after a [*LostError] also the pages that it names. [heads.ErrFenced] means that the actor has another owner.
-func (w *Writer) Upload(ctx context.Context, cut Cut) (_ *Upload, err error) {
+func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
 	w.mu.Lock()
-	base, from, number, lost := w.base, w.newestLocked(), w.head.NextGeneration(), w.lost
-	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(format.HeadPrefix+w.id) != blob.NoGroup
+	from := w.tip
+	cut.Sequence = w.sequenceLocked(cut.Sequence)
 	w.mu.Unlock()
-	spooled := from.beyond(base)
+	return w.upload(ctx, from, cut, taking{fresh: true, hasty: true})
+}
+
+// A Taking says how the newest provisional cut is stored.
+type Taking struct {
+	// Name and Beside are as in a [Cut].
+	Name   string
+	Beside func(ctx context.Context, key string, pack []byte)
+	// Hasty says that somebody waits for it.
+	Hasty bool
+}
+
+// TakeSpooled returns a function that is [Writer.Upload] for what is now the newest provisional cut.
+// That function must be called, and may run beside Spool. Precondition: this writer has spooled the cut, and [Writer.Backlog] still has it.
+func (w *Writer) TakeSpooled(how Taking) func(context.Context) (*Upload, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	from := w.tip
+	w.taken = from
+	return func(ctx context.Context) (*Upload, error) {
+		defer func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.taken = nil
+		}()
+		cut := from.cut
+		cut.Name, cut.Beside = how.Name, how.Beside
+		for name := range from.index {
+			if !format.IsPatches(name) {
+				cut.Changes = append(cut.Changes, page.Change{Space: name})
+			}
+		}
+		return w.upload(ctx, from, cut, taking{hasty: how.Hasty})
+	}
+}
+
+// A taking is fresh if its cut's changes are in no pack yet, and hasty if it should spend bytes to save time.
+type taking struct{ fresh, hasty bool }
+
+// upload makes a generation of cut, which is the provisional cut from or a fresh one after that. From may be nil.
+func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*Upload, error) {
+	if err := w.rejoin(ctx); err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	base, number, lost := w.base, w.head.NextGeneration(), w.lost
+	cut.Defer = cut.Defer && !w.troubled && w.carries()
+	w.mu.Unlock()
+	g, earlier := base, uint64(0)
+	if from != nil {
+		g, earlier = from.baseline, from.changed
+	}
+	emptied := g.beyond(base)
 	if len(lost) > 0 {
-		ahead := from != base
-		if from, err = from.without(lost, cut.Changes); err != nil {
+		rest, err := g.without(lost, cut.Changes)
+		if err != nil {
 			return nil, fmt.Errorf("upload generation %d: %w", number, err)
 		}
-		if !ahead {
-			base = from
+		if g = rest; from == nil {
+			base = rest
 		}
+	} else if !how.hasty && !w.short.Load() { // It is the only compaction that an actor gets whose cuts are spooled.
+		maps.Copy(emptied, w.victims(base))
 	}
-	return w.store(ctx, base, number, from.since(base, spooled, cut), func(p *packer) (*draft, error) {
-		change, err := w.addChanges(p, from.index, cut)
-		if err != nil {
-			return nil, err
+	var moved relocation
+	u, err := w.store(ctx, base, number, g.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
+		change, dead := format.Index{}, 0
+		if how.fresh {
+			if change, err = w.addChanges(p, g.index, cut); err != nil {
+				return nil, err
+			}
 		}
-		d := from.draft(change)
-		d.takeUp(w.readyCompaction())
-		_, err = d.empty(p, spooled, w.deadPercent(p))
+		if d = g.draft(change); how.fresh {
+			d.takeUp(w.readyCompaction())
+		}
+		if how.hasty {
+			dead = w.deadPercent(p)
+		}
+		moved, err = d.empty(p, emptied, dead)
 		return d, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	if u.churn += earlier; !how.fresh {
+		u.spooled, u.moved = from, moved
+	}
+	return u, nil
+}
+
+// carries reports whether the store takes a small pack in the call that commits it.
+func (w *Writer) carries() bool { return w.repo.store.Group(format.HeadPrefix+w.id) != blob.NoGroup }
+
+// sequenceLocked returns that of the next cut.
+func (w *Writer) sequenceLocked(least uint64) uint64 {
+	w.sequence = max(w.sequence+1, least)
+	return w.sequence
 }
 
 // store uploads the successor of base, whose pages fill packs. The changes of cut only say how much room that may take.
@@ -257,11 +338,8 @@ func (w *Writer) addRecords(p *packer, d *draft, number uint64, cut Cut) (_ *Upl
 	}
 	next.largest = max(next.weight.Stored, largest)
 	p.stats.GrownBytes = min(uint64(next.largest-largest), p.stats.StoredBytes)
-	u := &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}
-	if cut.Sequence > 0 {
-		u.cut = heads.CutID{Epoch: w.epoch, Sequence: cut.Sequence}
-	}
-	return u, err
+	cut.Changes, cut.Beside = nil, nil
+	return &Upload{Stats: p.stats, Generation: number, cut: cut, epoch: w.epoch, churn: p.stats.ChangedBytes, next: next, ref: ref, compaction: c}, err
 }
 
 // discards returns a layer that marks absent what changes take out of old.
@@ -309,5 +387,5 @@ func (g *baseline) weightUnder(change format.Index) format.Weight {
 // Kept returns the generation that u becomes if it is committed. Another node can open it before that.
 func (u *Upload) Kept() heads.Kept {
 	at := u.next.manifest.CutAt
-	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref, Cut: u.cut}
+	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref, Cut: heads.CutID{Epoch: u.epoch, Sequence: u.cut.Sequence}}
 }

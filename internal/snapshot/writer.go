@@ -17,8 +17,8 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
-// A Writer commits the generations of one instance of an actor. Upload, Spool, Commit and Audit
-// take turns on one goroutine; its other methods may run beside them.
+// A Writer keeps the stream of cuts of one instance of an actor, and commits them. Upload, Spool, SpoolUpload, TakeSpooled,
+// Remember, Commit and Audit take turns on one goroutine; its other methods may run beside them. One upload or commit is under way at most.
 type Writer struct {
 	// plain has the packs from before the actor had keys, which compaction is to empty. It never changes.
 	plain []string
@@ -27,6 +27,8 @@ type Writer struct {
 	Stalled func(error)
 	// Meter, if set before the first call, gives the reading that each commit puts in the head.
 	Meter func() heads.Meter
+	// Beside, if set before the first call, is [Cut.Beside] for the packs of compactions.
+	Beside func(ctx context.Context, key string, pack []byte)
 
 	repo   *Repo
 	id     string
@@ -35,8 +37,6 @@ type Writer struct {
 	prefix string // of those that it stores
 	// spool is nil unless it may run ahead of the store.
 	spool *packstore.Spool
-	// resumed says that it is from [Repo.ResumeWriter].
-	resumed bool
 	// zero is when the head's Ran would have been 0, had this writer run all along.
 	zero   time.Time
 	serial atomic.Uint64
@@ -46,12 +46,10 @@ type Writer struct {
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool
 
-	// swapping is nil unless a commit may have replaced the base. Copying guards it, and is held while the spool is given a copy of both.
-	swapping *pendingSwap
-	copying  sync.Mutex
-
-	// Only Upload uses the prints.
+	// Only Upload and Spool use the prints.
 	prints map[string]*prints
+	// noted has the records that the spool's note needs. Only the methods that take turns use it.
+	noted []format.Ref
 	// Only Commit uses the retention.
 	retention retention
 
@@ -59,8 +57,12 @@ type Writer struct {
 	head   heads.Tagged
 	base   *baseline
 	ledger packLedger
-	// tip is nil unless a provisional cut is newer than base. Promoting is the one that is being stored, or nil.
-	tip, promoting *tip
+	// tip is nil unless a provisional cut is newer than base. Taken is the one that is being stored, or nil.
+	tip, taken *tip
+	// sequence is that of the last cut.
+	sequence uint64
+	// adrift says that head and base are an earlier worker's copies, which its last commit may have outdated.
+	adrift bool
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
 	troubled bool
 	// audited is the last news after which the base was looked for, and lost the packs of it that were gone.
@@ -113,12 +115,16 @@ func (r *Repo) writerOn(cur heads.Tagged, ring *keyring.Ring, base *baseline) *W
 	name := format.NewID()[:12]
 	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(cur.ID), cur.Epoch, name)
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
+	var sequence uint64
+	if last := cur.Latest().Cut; last.Epoch == cur.Epoch {
+		sequence = last.Sequence
+	}
 	var plain []string
 	if ring != nil {
 		plain = base.plainPacks(cur.ID)
 	}
 	return &Writer{repo: r, id: cur.ID, plain: plain, epoch: cur.Epoch, name: name, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: base, ledger: ledger,
-		retention: retention{agreed: wallclock.Agreed}}
+		sequence: sequence, retention: retention{agreed: wallclock.Agreed}}
 }
 
 // newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
@@ -158,8 +164,6 @@ type CommitOptions struct {
 	Aside bool
 	// Again, if not nil, is called before the swap if the store may have lost something. It stores anew what else the generation needs.
 	Again func(context.Context) error
-	// Memo is kept for the next worker, if that has to finish the commit.
-	Memo []byte
 }
 
 // Commit makes u the actor's newest generation, and returns once that is durable.
@@ -170,10 +174,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 	return w.Swap(ctx, u, opts)()
 }
 
-// Swap is the part of Commit that waits for the store, and may run beside Spool if u is a promotion's.
+// Swap is the part of Commit that waits for the store, and may run beside SpoolUpload, and beside Spool once the cut of u is spooled.
 // The function that it returns does the rest, must be called, and takes turns as Commit does.
 func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func() (heads.Head, error) {
-	w.setSwapping(&pendingSwap{u, opts.Memo})
 	m, mine := u.next.manifest, u.Kept()
 	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil || opts.Aside
 	w.mu.Lock()
@@ -195,7 +198,7 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 			return heads.ErrDone
 		}
 		was := *h
-		h.AddChurn(u.ChangedBytes)
+		h.AddChurn(u.churn)
 		h.Push(mine)
 		w.retention.retire(h, opts.Hold, time.Now())
 		if short {
@@ -241,7 +244,14 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 	if errors.Is(err, heads.ErrFenced) {
 		cur, err = w.fenced(ctx, cur)
 	}
-	return func() (heads.Head, error) { return cur.Head, w.book(u, swapped{mine, with, cur, audited, lost, err}) }
+	return func() (heads.Head, error) {
+		_, ahead := w.Backlog()
+		err := w.book(u, swapped{mine, with, cur, audited, lost, err})
+		if w.spool != nil && w.Head().Has(mine) {
+			w.settleSpool(opts.Handover == nil && !mine.Final && (ahead || !w.carries()))
+		}
+		return cur.Head, err
+	}
 }
 
 // A swapped is how the swap of a commit has ended.
@@ -258,9 +268,6 @@ type swapped struct {
 // book brings the writer up to date with the swap of u.
 func (w *Writer) book(u *Upload, s swapped) error {
 	mine, with, cur, audited, lost, err := s.mine, s.with, s.head, s.audited, s.lost, s.err
-	if err == nil || errors.Is(err, heads.ErrNotCommitted) {
-		w.setSwapping(nil)
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.troubled = errors.Is(err, heads.ErrNotCommitted)
@@ -268,12 +275,7 @@ func (w *Writer) book(u *Upload, s swapped) error {
 	case err == nil || w.troubled && cur.Has(mine): // One that has landed is the base, even if it cannot be acknowledged.
 		w.supersedeLocked(u)
 		w.adoptLocked(cur)
-		w.base, w.lost = u.next, lost
-		if w.tip != nil {
-			if w.tip = w.tip.rebased(u); w.tip == nil {
-				w.spool.Clear()
-			}
-		}
+		w.base, w.tip, w.lost = u.next, w.tip.rebased(u), lost
 		if err == nil {
 			w.audited = audited
 		}

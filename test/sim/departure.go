@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/stet-run/stet/internal/node/life"
@@ -22,22 +21,14 @@ type lastJob struct {
 // onSaver reports whether the task is one of those.
 func (t *task) onSaver(sv *saver) bool {
 	finish := func(o save.Outcome) { t.finish(life.Result{Head: o.Head, Err: o.Err}) }
-	round := func() {
-		t.depart(sv, func() { t.submit(sv, (*save.Machine).Submit, &save.Job{Purpose: save.Round}, finish) })
-	}
 	switch t.Kind {
 	case life.Round:
-		if sv.departed || t.Slowed {
+		round := func() { t.submit(sv, &save.Job{Purpose: save.Round}, finish) }
+		if !sv.departed && !t.Slowed && sv.in.spool.tip != nil && sv.MaySpool() {
 			round()
-			break
+		} else {
+			t.depart(sv, round)
 		}
-		t.submit(sv, (*save.Machine).Stream, &save.Job{Purpose: save.Round}, func(o save.Outcome) {
-			if errors.Is(o.Err, save.ErrNotAhead) && !t.over {
-				round()
-			} else {
-				finish(o)
-			}
-		})
 	case life.Cut:
 		t.depart(sv, func() { t.hold(sv) })
 	case life.Fence:
@@ -49,7 +40,7 @@ func (t *task) onSaver(sv *saver) bool {
 		sv.last.then = finish
 		sv.tell(func(m *save.Machine) { m.HandOver(t.Owner, t.Accepts) })
 	case life.Exit, life.Terminate:
-		t.submit(sv, (*save.Machine).Submit, &save.Job{Purpose: save.Flush}, func(o save.Outcome) {
+		t.submit(sv, &save.Job{Purpose: save.Flush}, func(o save.Outcome) {
 			if o.Err != nil {
 				finish(o)
 				return
@@ -103,7 +94,7 @@ func (t *task) depart(sv *saver, then func()) {
 }
 
 // submit gives the machine a job. Only a Last outlasts the cancellation of its task.
-func (t *task) submit(sv *saver, through func(*save.Machine, *save.Job), job *save.Job, then func(save.Outcome)) {
+func (t *task) submit(sv *saver, job *save.Job, then func(save.Outcome)) {
 	job.Caller = t
 	job.Then = func(o save.Outcome) {
 		t.sim.after(&t.process, 0, func() {
@@ -119,7 +110,7 @@ func (t *task) submit(sv *saver, through func(*save.Machine, *save.Job), job *sa
 			t.sim.after(&t.process, time.Millisecond, func() { t.fail(context.Canceled) })
 		}
 	}
-	sv.tell(func(m *save.Machine) { through(m, job) })
+	sv.tell(func(m *save.Machine) { m.Submit(job) })
 }
 
 func (t *task) hold(sv *saver) {
@@ -129,7 +120,7 @@ func (t *task) hold(sv *saver) {
 		last.then = nil
 		t.sim.after(&t.process, 0, func() { t.finish(life.Result{Cut: kept}) })
 	}}
-	t.submit(sv, (*save.Machine).Submit, job, func(o save.Outcome) {
+	t.submit(sv, job, func(o save.Outcome) {
 		last.over = true
 		if last.then != nil {
 			last.then(o)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"testing"
 
 	"github.com/stet-run/stet/test/check/plant"
@@ -28,15 +29,22 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		plant.Expect(t, name, edit, "Adoption", "a provisional cut of|and its head names")
 	}
-	const saving = "internal/node/save/"
-	for _, bug := range []struct{ name, file, old, new, caught string }{
-		{"a spooled cut answers a request", "cut.go", "	case promotes:\n", "	case promotes:\n job.tell(o)\n", "is acknowledged, and"},
-		{"a commit beside a promotion", "cut.go", "if m.promotion.state == None {", "if true {", "two uploads|beside another upload"},
-		{"an untried cut is promoted", "promotion.go", " || newest.untried", "", "is stored untried"},
-		{"a failed cut is forgotten", "cut.go", "Err: o.Err, Again: again", "Again: again", "forgets the changes"},
-		{"routine cuts in a departure", "machine.go", "case m.departure.state == departed:", "case m.departure.state == departed && m.submitted != nil:", "beside its departure"},
+	const amongFaults, ages, rates = "SavesAmong", "NothingBut", "RatesOfCommits"
+	for _, bug := range []struct{ name, file, old, new, test, caught string }{
+		{"a spooled cut answers a request", "save/cut.go", "	if !o.commits {\n", "	if job.tell(o); !o.commits {\n", amongFaults, "is acknowledged, and"},
+		{"a commit beside another", "save/machine.go", "case m.commit.state != None:", "case m.commit.state != None && m.submitted == nil:", amongFaults, "two uploads|beside another upload"},
+		{"an untried cut is committed", "save/commit.go", " || m.newest.untried", "", amongFaults, "is stored untried"},
+		{"a failed cut is forgotten", "save/cut.go", "Err: o.Err, Again: again", "Again: again", amongFaults, "forgets the changes"},
+		{"routine cuts in a departure", "save/machine.go", "case m.departure.state == departed:", "case false:", amongFaults, "beside its departure"},
+		{"a commit stops cuts", "save/machine.go", "return m.cutBesideCommit()", "return false", ages, "a death would lose"},
+		{"a swap in doubt stops cuts", "save/machine.go", "if m.cut.overdue.IsZero() ||", "if true ||", ages, "a death would lose"},
+		{"a commit voids the follower's cut", "../snapshot/heads/provisional.go", " || k.Cut.Epoch == p.Epoch && k.Cut.Sequence < p.Cut.Sequence", "", ages, "a death would lose"},
+		{"a small cut is spooled", "save/cut.go", "r.Size+backlog.StoredBytes > mostLent", "r.Size+backlog.StoredBytes > 0", rates, "through its spool"},
+		{"a cloud takes every cut", "sched/stream.go", "case r.Commit == 0:", "case true:", rates, "too often"},
+		{"a request waits for the rate", "sched/plan.go", "(a.asked || !a.spools &&", "(!a.spools &&", rates, "a request is"},
+		{"a follower that refuses counts", "sched/stream.go", "case a.Lags(now) ||", "case", rates, "whose follower refuses"},
 	} {
-		plant.Expect(t, bug.name, plant.Edit{File: saving + bug.file, Old: bug.old, New: bug.new}, "SavesAmong", bug.caught)
+		plant.Expect(t, bug.name, plant.Edit{File: path.Join("internal/node", bug.file), Old: bug.old, New: bug.new}, bug.test, bug.caught)
 	}
 	for name, edit := range map[string]plant.Edit{
 		"a kept actor is given away":   {File: "internal/control/placement/keep.go", Old: "slices.Contains(t.kept, a.ID)", New: "t == nil"},

@@ -7,7 +7,9 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -33,23 +35,20 @@ func (sv *saver) begin(step *save.Step) {
 		sv.captured(in.spool.newest.bytes)
 		sv.later(timeFor(in.spool.newest.bytes, spoolSpeed), func() { done(sv.spoolCut(step)) })
 	case save.Upload:
+		if !step.Lent {
+			s.FromSpool++
+			sv.upload(step, in.spool.tip, in.spool.backlog, done)
+			break
+		}
 		bytes := min(in.spool.newest.bytes+in.spool.backlog, ActorMemory)
 		sv.captured(bytes)
 		sv.upload(step, in.spool.newest, bytes, done)
-	case save.Promote:
-		s.Promotions++
-		sv.upload(step, in.spool.tip, in.spool.backlog, done)
 	case save.Swap:
-		if step.Job == nil {
-			in.spool.swapping = step
-		}
 		sv.swap(step, func() { done(save.Result{}) })
 	case save.Book:
 		sv.later(0, func() { done(sv.book(step)) })
 	case save.Settle:
 		sv.later(0, func() { done(sv.settle(step)) })
-	case save.Respool:
-		sv.later(localTime, func() { sv.deliver(); done(save.Result{}) })
 	default:
 		sv.later(localTime, func() { done(save.Result{Whole: true}) })
 	}
@@ -70,7 +69,7 @@ func (sv *saver) later(d time.Duration, f func()) {
 
 // failure returns the error that a step ends with because its job has been canceled, or a fault is drawn.
 func (sv *saver) failure(step *save.Step) error {
-	if step.Job != nil && step.Job.Route == save.ToStore && step.Job.Caller != nil && step.Job.Caller.(*task).canceled {
+	if sv.departed && (step.Lent || step.Kind == save.Capture) && step.Job.Caller != nil && step.Job.Caller.(*task).canceled {
 		return context.Canceled
 	} else if s := sv.sim; s.rand.Float64() < s.SaveFailures {
 		return []error{errInjected, &snapshot.LostError{}}[s.rand.IntN(2)]
@@ -106,7 +105,7 @@ func (sv *saver) capture(step *save.Step) (r save.Result) {
 		return save.Result{Err: errInjected}
 	}
 	c := &state{parent: in.spool.newest, at: s.now, bytes: sv.changed(), untried: s.rand.Float64() < s.SaveFailures}
-	in.spool.newest, r.Cut.At = c, sv.time()
+	in.spool.newest, r.Cut.At, r.Size = c, sv.time(), c.bytes
 	if c.untried {
 		r.Mistrial = errInjected
 	}
@@ -124,6 +123,9 @@ func (sv *saver) spoolCut(step *save.Step) save.Result {
 	spool := &sv.in.spool
 	c := spool.newest
 	spool.tip, spool.backlog, c.kept = c, min(spool.backlog+c.bytes, ActorMemory), true
+	if step.Upload != nil {
+		sv.sim.Overdue++
+	}
 	sv.deliver()
 	return save.Result{Stats: snapshot.Stats{StoredBytes: c.bytes}}
 }
@@ -135,24 +137,25 @@ func (sv *saver) deliver() {
 		return
 	}
 	cut := s.newProvisional(sv.Name, in.epoch, sv.head, in.spool.tip)
-	sv.plan.Delivering(sv.actor, 1)
+	sv.plan.Delivering(sv.time(), sv.actor)
 	to := follower.run
 	call(s, &sv.process, &to.process, func() time.Duration { return max(sv.isolatedUntil(), follower.isolatedUntil()) }, 10*time.Second,
 		func(reply func(bool)) {
-			to.cuts[in.id] = cut
-			reply(true)
+			if old := to.cuts[in.id]; !follower.RefusesCuts && (old.Epoch != cut.Epoch || old.Cut.Sequence < cut.Cut.Sequence) {
+				to.cuts[in.id] = cut
+			}
+			reply(!follower.RefusesCuts)
 		},
 		func(taken, _ bool) {
-			if taken && cut.Generation > sv.head.Generation && in.cutHolder != follower.Name {
+			if taken && cut.Cut.Sequence > sv.head.Latest().Cut.Sequence && in.cutHolder != follower.Name {
 				in.cutHolder = follower.Name
 				sv.run.changed()
 			}
-			sv.plan.Delivering(sv.actor, -1)
+			sv.plan.Delivered(sv.time(), sv.actor, !taken)
 			sv.schedule()
 		})
 }
 
-// upload is an Upload or a Promote.
 func (sv *saver) upload(step *save.Step, c *state, bytes uint64, done func(save.Result)) {
 	s, in := sv.sim, sv.in
 	if sv.storing != nil {
@@ -161,24 +164,37 @@ func (sv *saver) upload(step *save.Step, c *state, bytes uint64, done func(save.
 		s.violate("a cut of %s is stored untried", in.id)
 	}
 	u, handle := &upload{state: c, manifest: s.newManifest()}, &snapshot.Upload{Generation: sv.head.NextGeneration()}
-	if step.Kind == save.Upload && step.Job.Purpose == save.Last {
+	if step.Job != nil && step.Job.Purpose == save.Last {
 		u.manifest = in.cut.manifest
 	}
 	sv.storing, handle.StoredBytes = u, bytes
+	var over bool
+	end := func(ok bool) {
+		if over {
+			return
+		}
+		over = true
+		err := sv.failure(step)
+		if !ok {
+			err = errTimeout
+		}
+		if err != nil {
+			sv.storing = nil
+			done(save.Result{Err: err})
+			return
+		}
+		s.uploads[handle], s.uploadOf[u.manifest], s.states[u.manifest] = u, u, c
+		done(save.Result{Upload: handle, Kept: heads.Kept{Generation: handle.Generation, Manifest: u.manifest}})
+	}
+	if !step.Deadline.IsZero() {
+		sv.later(step.Deadline.Sub(sv.time()), func() { end(false) })
+	}
 	sv.later(timeFor(bytes, storeSpeed), func() {
-		sv.store.read(in.id, func(_ head, ok bool) { // It stands for the upload.
-			err := sv.failure(step)
-			if !ok {
-				err = errTimeout
-			}
-			if err != nil {
-				sv.storing = nil
-				done(save.Result{Err: err})
-				return
-			}
-			s.uploads[handle], s.uploadOf[u.manifest], s.states[u.manifest] = u, u, c
-			done(save.Result{Upload: handle, Kept: heads.Kept{Generation: handle.Generation, Manifest: u.manifest}})
-		})
+		if bytes < blob.MaxCarried && s.Rates == (sched.Rates{}) { // Its swap carries it.
+			end(true)
+			return
+		}
+		sv.store.read(in.id, func(_ head, ok bool) { end(ok) }) // It stands for the upload.
 	})
 }
 
@@ -211,13 +227,13 @@ func (sv *saver) swap(step *save.Step, done func()) {
 
 func (sv *saver) book(step *save.Step) save.Result {
 	in, u := sv.in, sv.sim.uploads[step.Upload]
-	sv.storing, in.spool.swapping = nil, nil
+	sv.storing = nil
 	if sv.swapErr != nil {
 		sv.sim.after(&sv.process, 0, func() { sv.breakDown(sv.swapErr) })
 		return save.Result{Err: sv.swapErr}
 	}
-	sv.wrote, u.kept = true, true
-	if step.Job != nil || in.spool.tip == u.state {
+	u.kept = true
+	if step.Lent || in.spool.tip == u.state {
 		in.spool.tip, in.spool.backlog = nil, 0
 		if in.cutHolder != "" {
 			in.cutHolder = ""

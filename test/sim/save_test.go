@@ -6,15 +6,16 @@ import (
 
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/sched"
 )
 
 // The paces of the customer's actors.
 const typicalPace, hotPace = 1e6, 150e6
 
 // savedCluster returns a cluster whose actors the real machine saves. Its leader keeps telling the workers their followers.
-func savedCluster(seed uint64, workers, actors int, pace func(s *Sim, id string) float64) *Sim {
+func savedCluster(seed uint64, rates sched.Rates, workers, actors int, pace func(s *Sim, id string) float64) *Sim {
 	s := New(seed)
-	s.Zones = 3
+	s.Zones, s.Rates = 3, rates
 	s.Pace = func(id string) float64 { return pace(s, id) }
 	s.Hot = func(id string) bool { return pace(s, id) == hotPace }
 	var tell func()
@@ -26,7 +27,11 @@ func savedCluster(seed uint64, workers, actors int, pace func(s *Sim, id string)
 	return populate(s, workers, actors)
 }
 
-func alwaysHot(*Sim, string) float64 { return hotPace }
+// The rates on each kind of store.
+var ownStore, cloud = sched.Rates{}, sched.Rates{Commit: 30 * time.Second, HotCommit: 2 * time.Minute}
+
+func alwaysHot(*Sim, string) float64     { return hotPace }
+func alwaysTypical(*Sim, string) float64 { return typicalPace }
 
 // inTurns makes each actor hot for one spell in three.
 func inTurns(s *Sim, id string) float64 {
@@ -50,16 +55,16 @@ func checkSaves(t *testing.T, s *Sim, seed uint64) {
 	s.Run(5 * time.Minute)
 	for in, waits := range waiting {
 		if waits && in.worker.instances[in.id] == in {
-			cut, promotion := in.saver.machine.States()
-			t.Fatalf("seed %d: %s is not saved on request; its lanes are in states %d and %d", seed, in.id, cut, promotion)
+			cut, commit := in.saver.machine.States()
+			t.Fatalf("seed %d: %s is not saved on request; its lanes are in states %d and %d", seed, in.id, cut, commit)
 		}
 	}
 }
 
 func TestSavesAmongRandomFaults(t *testing.T) {
-	var acknowledged, promotions, adoptions int
+	var acknowledged, fromSpool, adoptions int
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/5, 1); seed++ {
-		s := savedCluster(seed, 4, 6, inTurns)
+		s := savedCluster(seed, []sched.Rates{ownStore, cloud}[seed%2], 4, 6, inTurns)
 		if *seeds == 1 {
 			s.Trace = t.Output()
 		}
@@ -71,17 +76,17 @@ func TestSavesAmongRandomFaults(t *testing.T) {
 		checkSaves(t, s, seed)
 		s.Run(5 * time.Minute)
 		checkSettled(t, s, seed)
-		acknowledged, promotions, adoptions = acknowledged+s.Acknowledged, promotions+s.Promotions, adoptions+s.Adoptions
+		acknowledged, fromSpool, adoptions = acknowledged+s.Acknowledged, fromSpool+s.FromSpool, adoptions+s.Adoptions
 	}
-	t.Log(acknowledged, "checkpoints,", promotions, "promotions and", adoptions, "adoptions")
-	if acknowledged == 0 || promotions == 0 {
+	t.Log(acknowledged, "checkpoints,", fromSpool, "commits from spools and", adoptions, "adoptions")
+	if acknowledged == 0 || fromSpool == 0 {
 		t.Fatal("the faults have met too little saving")
 	}
 }
 
 func TestAHotActorsFollowerKeepsUpWithItsSaves(t *testing.T) {
 	for seed := range *seeds / 10 {
-		s := savedCluster(seed, 3, 1, alwaysHot)
+		s := savedCluster(seed, ownStore, 3, 1, alwaysHot)
 		s.Run(30*time.Second + time.Duration(seed)*1777*time.Millisecond)
 		owner, died := s.byName[s.Running("a0")[0]], s.now
 		owner.Kill()
@@ -107,32 +112,128 @@ var saveFaults = map[string]func(s *Sim, owner, follower *Worker){
 	"the actor is removed": func(s *Sim, _, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
 }
 
-func TestAFaultAtEachStepOfAHotActorsSaves(t *testing.T) {
-	for name, fault := range saveFaults {
-		for _, kind := range []save.StepKind{save.Capture, save.Spool, save.Promote, save.OfferEarly, save.Swap, save.Book, save.Respool} {
-			t.Run(name+" in "+string(kind), func(t *testing.T) {
-				for seed := range max(*seeds/30, 1) {
-					s := savedCluster(seed, 4, 1, alwaysHot)
+// savers has each way in which an actor's cuts reach the store, and the steps of that.
+var savers = []struct {
+	name  string
+	rates sched.Rates
+	pace  func(*Sim, string) float64
+}{{"hot", ownStore, alwaysHot}, {"typical", ownStore, alwaysTypical}, {"typical on a cloud", cloud, alwaysTypical}}
+
+// strike calls fault at the next step of a kind of the actor a0, once that has a follower.
+func strike(t *testing.T, s *Sim, seed uint64, kind save.StepKind, fault func(s *Sim, owner, follower *Worker)) {
+	t.Helper()
+	struck := false
+	s.OnSave = func(w *Worker, id string, step *save.Step) {
+		if in := w.instances[id]; step.Kind == kind && in.saver.MaySpool() {
+			s.OnSave = nil
+			follower := in.follower
+			s.after(nil, time.Duration(seed)*300*time.Microsecond, func() { struck = true; fault(s, w, follower) })
+		}
+	}
+	for end := s.now + 10*time.Minute; !struck && s.now < end; {
+		s.Run(10 * time.Millisecond)
+	}
+	if !struck {
+		t.Fatalf("seed %d: it never came to %s", seed, kind)
+	}
+}
+
+var saveSteps = []save.StepKind{save.Examine, save.Capture, save.Spool, save.Settle, save.Upload, save.Swap, save.Book}
+
+func TestAFaultAtEachStepOfAnActorsSaves(t *testing.T) {
+	for _, actor := range savers {
+		for name, fault := range saveFaults {
+			for _, kind := range saveSteps {
+				t.Run(actor.name+": "+name+" in "+string(kind), func(t *testing.T) {
+					for seed := range max(*seeds/30, 1) {
+						s := savedCluster(seed, actor.rates, 4, 1, actor.pace)
+						s.Run(20 * time.Second)
+						if kind == save.Spool && actor.name == "typical" { // Only an outage brings it there.
+							s.StoreDownUntil = s.now + 3*time.Second
+						}
+						strike(t, s, seed, kind, fault)
+						s.Run(longFault + 30*time.Second)
+						checkSaves(t, s, seed)
+						checkSettled(t, s, seed)
+					}
+				})
+			}
+		}
+	}
+}
+
+// age returns that of the cut from which a0 would go on if its owner died now.
+func age(s *Sim, follower *Worker) time.Duration {
+	h := s.heads["a0"]
+	at := s.states[h.manifest].at
+	if cut := follower.run.cuts["a0"]; cut.Follows(h.stored("a0")) {
+		at = s.states[cut.Manifest].at
+	}
+	return s.now - at
+}
+
+func TestNothingButAFollowersOwnFaultAgesItsCut(t *testing.T) {
+	for _, actor := range savers {
+		for name, fault := range map[string]func(s *Sim, owner, _ *Worker){
+			"a commit":                     func(*Sim, *Worker, *Worker) {},
+			"a request":                    saveFaults["it is asked to save"],
+			"an outage":                    saveFaults["the store is down"],
+			"a request in an outage":       func(s *Sim, o, _ *Worker) { s.StoreDownUntil = s.now + longFault; o.Request("a0", nil) },
+			"a restart":                    saveFaults["the owner restarts"],
+			"a burst that the store lacks": func(s *Sim, _, _ *Worker) { s.Pace = func(string) float64 { return hotPace } },
+		} {
+			for _, kind := range []save.StepKind{save.Capture, save.Upload, save.Swap, save.Book} {
+				t.Run(actor.name+": "+name+" in "+string(kind), func(t *testing.T) {
+					s := savedCluster(1, actor.rates, 4, 1, actor.pace)
 					s.Run(20 * time.Second)
-					struck := false
-					s.OnSave = func(w *Worker, id string, step *save.Step) {
-						if in := w.instances[id]; step.Kind == kind && in.spool.tip != nil && in.follower != nil {
-							s.OnSave, struck = nil, true
-							follower := in.follower
-							s.after(nil, time.Duration(seed)*300*time.Microsecond, func() { fault(s, w, follower) })
+					var follower *Worker
+					strike(t, s, 1, kind, func(s *Sim, o, f *Worker) { follower = f; fault(s, o, f) })
+					most := 5 * time.Second
+					if name == "a restart" { // Its cuts wait for the new process.
+						most += 4 * time.Second
+					}
+					for end := s.now + longFault + 10*time.Second; s.now < end; s.Run(50 * time.Millisecond) {
+						if age := age(s, follower); age > most {
+							t.Fatalf("a death would lose %v", age)
 						}
 					}
-					for end := s.now + 10*time.Minute; !struck && s.now < end; {
-						s.Run(time.Second)
-					}
-					if !struck {
-						t.Fatalf("seed %d: it never came to that", seed)
-					}
-					s.Run(longFault + 30*time.Second)
-					checkSaves(t, s, seed)
-					checkSettled(t, s, seed)
-				}
-			})
+				})
+			}
 		}
+	}
+}
+
+// commitsIn runs for a time, and returns how many generations a0 has made, and the greatest age of its last.
+func commitsIn(s *Sim, d time.Duration) (commits uint64, oldest time.Duration) {
+	first := s.heads["a0"].generation
+	for end := s.now + d; s.now < end; s.Run(50 * time.Millisecond) {
+		oldest = max(oldest, s.now-s.states[s.heads["a0"].manifest].at)
+	}
+	return s.heads["a0"].generation - first, oldest
+}
+
+func TestTheRatesOfCommits(t *testing.T) {
+	s := savedCluster(1, ownStore, 4, 1, alwaysTypical)
+	s.Run(20 * time.Second)
+	if commits, oldest := commitsIn(s, time.Minute); oldest > time.Second || s.FromSpool > 0 {
+		t.Errorf("on its own store an actor is committed too seldom or through its spool: %d times, %v old", commits, oldest)
+	}
+
+	s = savedCluster(1, cloud, 4, 1, alwaysTypical)
+	s.Run(time.Minute)
+	if commits, oldest := commitsIn(s, 5*time.Minute); commits > 11 || oldest > 31*time.Second {
+		t.Errorf("on a cloud an actor is committed too seldom or too often: %d times, %v old", commits, oldest)
+	}
+	saved := false
+	s.byName[s.Running("a0")[0]].Request("a0", func(ok bool) { saved = ok })
+	if s.Run(time.Second); !saved {
+		t.Error("a request is committed too seldom")
+	}
+	for _, w := range s.Workers {
+		w.RefusesCuts = true
+	}
+	s.Run(5 * time.Second)
+	if _, oldest := commitsIn(s, time.Minute); oldest > 5500*time.Millisecond {
+		t.Errorf("an actor whose follower refuses its cuts is committed too seldom: %v old", oldest)
 	}
 }

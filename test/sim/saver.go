@@ -7,6 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -51,11 +52,9 @@ type spool struct {
 	// newest is the instance's last cut, and keptAt the instant of the last that was kept.
 	newest *state
 	keptAt time.Duration
-	// tip is the newest spooled cut that the store lacks, or nil. backlog is what its promotion would store.
+	// tip is the newest spooled cut that the store lacks, or nil. backlog is what its commit would store.
 	tip     *state
 	backlog uint64
-	// swapping is the swap of a promotion that is in doubt, or nil.
-	swapping *save.Step
 }
 
 // A saver is an instance's machine, with the model of its writer.
@@ -65,9 +64,8 @@ type saver struct {
 	machine *save.Machine
 	actor   *sched.Actor
 	grants  []sched.Job
-	// head is as the writer last saw it, and wrote says that it has committed or resumed.
-	head  heads.Head
-	wrote bool
+	// head is as the writer last saw it.
+	head heads.Head
 	// storing is the upload that has begun and is not booked, or nil. swapErr is how its swap has ended.
 	storing *upload
 	swapErr error
@@ -90,20 +88,15 @@ func (r *run) open(in *instance, h head) {
 	if in.spool.newest == nil {
 		in.spool.newest, in.spool.keptAt = s.states[in.from], s.now
 	}
-	swap := in.spool.swapping
-	sv.wrote = swap != nil
-	if swap == nil {
+	if s.states[h.manifest] == in.spool.tip || in.spool.tip != nil && s.states[h.manifest].descendsFrom(in.spool.tip) {
 		in.spool.tip, in.spool.backlog = nil, 0
+	} else if in.spool.tip != nil {
+		s.Inherited++
 	}
-	sv.actor = r.plan.Join(r.time(), sched.Terms{Interval: 5 * time.Second, Sooner: true, Phase: s.rand.Float64(), Ahead: swap != nil})
+	sv.actor = r.plan.Join(r.time(), sched.Terms{Interval: 5 * time.Second, Sooner: true, Phase: s.rand.Float64(), Followed: sv.MaySpool(), Ahead: in.spool.tip != nil})
 	sv.actor.Grant = func(job sched.Job) {
 		sv.grants = append(sv.grants, job)
 		s.after(&r.process, 0, sv.pump)
-	}
-	if swap != nil {
-		s.Inherited++
-		sv.storing = s.uploads[swap.Upload]
-		sv.machine.Inherit(r.time(), swap.Cut, swap.Label, swap.Upload)
 	}
 	r.schedule()
 	sv.pump()
@@ -218,20 +211,25 @@ func (sv *saver) follow(to *Worker) {
 		sv.tell((*save.Machine).Deserted)
 	}
 	sv.in.follower = to
-	client{sv}.Followed(sv.MayRunAhead())
+	client{sv}.Followed(sv.MaySpool())
 }
 
 // These make a saver a [save.Instance].
 
-func (sv *saver) Backlog() (uint64, bool) { return sv.in.spool.backlog, sv.in.spool.tip != nil }
-func (sv *saver) MaySpool() bool          { return sv.wrote }
-func (sv *saver) MayRunAhead() bool       { return sv.wrote && sv.in.follower != nil }
-func (sv *saver) Deserted() bool          { return sv.in.follower == nil && sv.in.cutHolder != "" }
-func (*saver) Charged() int64             { return 0 }
-func (*saver) Hurried() bool              { return false }
-func (*saver) Wasteful() bool             { return false }
-func (*saver) CheckLabel(string) error    { return nil }
-func (*saver) SpoolEvicted()              {}
+func (sv *saver) Backlog() (snapshot.Stats, bool) {
+	return snapshot.Stats{StoredBytes: sv.in.spool.backlog}, sv.in.spool.tip != nil
+}
+
+func (sv *saver) MaySpool() bool {
+	return sv.in.follower != nil && sv.head.Latest().Cut.Epoch == sv.in.epoch
+}
+
+func (sv *saver) Deserted() bool       { return sv.in.follower == nil && sv.in.cutHolder != "" }
+func (*saver) Charged() int64          { return 0 }
+func (*saver) Hurried() bool           { return false }
+func (*saver) Wasteful() bool          { return false }
+func (*saver) CheckLabel(string) error { return nil }
+func (*saver) SpoolEvicted()           {}
 
 // A client is a saver's [save.Scheduler].
 type client struct{ *saver }
@@ -242,7 +240,6 @@ func (c client) Ask()                    { c.plan.Ask(c.actor); c.schedule() }
 func (c client) Hurry()                  { c.plan.Hurry(c.time(), c.actor); c.schedule() }
 func (c client) End(o sched.Outcome)     { c.plan.End(c.time(), c.actor, o); c.schedule() }
 func (c client) Followed(followed bool)  { c.plan.Followed(c.actor, followed); c.schedule() }
-func (c client) Inherit()                { c.plan.Inherit(c.actor); c.schedule() }
 func (c client) Want(kind sched.Kind)    { c.plan.Want(c.time(), c.actor, kind); c.schedule() }
 
-func (c client) Promoted(o sched.Outcome) { c.plan.Promoted(c.time(), c.actor, o); c.schedule() }
+func (c client) Committed(o sched.Outcome) { c.plan.Committed(c.time(), c.actor, o); c.schedule() }

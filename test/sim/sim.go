@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -83,8 +84,11 @@ type Sim struct {
 	// Unheard counts the instances that have run before such a commit, and LastUnheard is when one last began to.
 	Unheard     int
 	LastUnheard time.Duration
-	// Acknowledged counts the requested checkpoints that were, Promotions those that began, and Inherited the swaps that a new process repeated.
-	Acknowledged, Promotions, Inherited int
+	// Acknowledged counts the requested checkpoints that were, and FromSpool the commits of provisional cuts that began.
+	// Overdue counts the cuts that were spooled during their swaps, and Inherited the spools that a new process took up.
+	Acknowledged, FromSpool, Overdue, Inherited int
+	// Rates are those of the workers that start from now on.
+	Rates sched.Rates
 	// LastFailover is the time of the last failover.
 	LastFailover time.Duration
 	// Rebuilds counts the instances that were made, and LastThaw is when one last ran for the first time.

@@ -18,7 +18,9 @@ const ActorMemory = 1 << 30
 
 // A Worker is one machine. Its exported fields may be changed at any time.
 type Worker struct {
-	Name, Zone string
+	// RefusesCuts has it take no provisional cut.
+	RefusesCuts bool
+	Name, Zone  string
 	// Features are words, and Memory is its size.
 	Features string
 	Memory   int64
@@ -227,6 +229,7 @@ func (w *Worker) Restart() {
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){}, cuts: map[string]heads.Provisional{},
 	}
 	r.life.Room, r.plan = w.room, sched.NewPlan(r.time(), sched.Config{Bandwidth: saveBudget, Processors: 16, Policy: sched.EqualShares})
+	r.plan.SetRates(w.sim.Rates)
 	r.holder.Inherit(w.clock(), w.bequest)
 	w.run, r.store = r, storeClient{w.sim, &r.process, w.cutUntil, &w.HeadsCutUntil}
 	for _, id := range w.Actors() {

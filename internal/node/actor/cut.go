@@ -29,14 +29,18 @@ type cut struct {
 	logs, events outlog.Mark
 	commands     *command.Set
 	moment       Moment
-	// sequence is the microseconds since the host's boot. An epoch never outlasts that boot, so no lost file can make a sequence repeat.
-	sequence uint64
+	sequence     uint64
 	// longFlush says that its flush took over [policy.LongFlush].
 	longFlush bool
+	// untried says that its restore could not be tried.
+	untried bool
 	// began is when its checkpoint set out to take it, and taken when that had.
 	began, taken time.Time
 	changes      []page.Change
 }
+
+// leastSequence is the microseconds since the host's boot. An epoch never outlasts that boot, so no lost file can make a sequence repeat.
+func leastSequence() uint64 { return uint64(fence.Now().Microseconds()) }
 
 // A checkpoint is the instance's part in one call of [engine.Tree.Cut], which runs its methods as the policy plans.
 type checkpoint struct {
@@ -54,7 +58,7 @@ type checkpoint struct {
 // takeCut captures the actor. For a handover, the actor then stays stopped. routine says that nobody waits.
 func (in *saver) takeCut(from caller, routine bool) (*cut, error) {
 	ctx, began := from.ctx, time.Now()
-	in.committedCut.Store(0)
+	in.keptCut.Store(0)
 	defer in.showIfLong(began)()
 	k := &checkpoint{saver: in, last: from.last}
 	k.beginBurst()
@@ -104,7 +108,7 @@ func (k *checkpoint) prepare(ctx context.Context) error {
 func (k *checkpoint) mark(ctx context.Context, limit time.Duration) (err error) {
 	in, c := k.saver, k.cut
 	c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
-	c.sequence = uint64(fence.Now().Microseconds())
+	c.sequence = leastSequence()
 	c.commands.Mark(k.last != nil)
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, limit)

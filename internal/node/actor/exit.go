@@ -89,7 +89,7 @@ func (in *Instance) commitFiles(ctx context.Context, opts snapshot.CommitOptions
 	defer func() { in.resave(err, changes, nil) }()
 	size := in.footprint(changes)
 	size.Memory = 0 // Only its files are left.
-	upload, err := store(ctx, snapshot.Cut{At: at, Changes: changes, Footprint: size})
+	upload, err := store(ctx, snapshot.Cut{At: at, Sequence: leastSequence(), Changes: changes, Footprint: size})
 	if err = errors.Join(err, in.volume.Err()); err != nil {
 		return false, err
 	}

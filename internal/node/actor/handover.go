@@ -42,12 +42,12 @@ type submission struct {
 	done    chan struct{}
 }
 
-// submit gives the machine a job through one of its methods. If ctx ends, so does a job that still waits.
-// Waiting for a promotion's upload counts as the progress of ctx, since an upload that stands still ends by itself.
-func (in *saver) submit(ctx context.Context, through func(*save.Machine, *save.Job), job *save.Job) *submission {
+// submit gives the machine a job. If ctx ends, so does a job that still waits.
+// Waiting for an upload counts as the progress of ctx, since an upload that stands still ends by itself.
+func (in *saver) submit(ctx context.Context, job *save.Job) *submission {
 	s, outcome := &submission{done: make(chan struct{})}, make(chan save.Outcome, 1)
 	job.Then = func(o save.Outcome) { outcome <- o }
-	in.tell(func(m *save.Machine) { through(m, job) })
+	in.tell(func(m *save.Machine) { m.Submit(job) })
 	go func() {
 		defer close(s.done)
 		for ended := ctx.Done(); ; {
@@ -64,7 +64,7 @@ func (in *saver) submit(ctx context.Context, through func(*save.Machine, *save.J
 				ended = nil
 				in.tell(func(m *save.Machine) { m.Cancel(job, context.Cause(ctx)) })
 			case <-time.After(time.Second):
-				if in.promoting.Load() {
+				if in.uploading.Load() {
 					blob.Advanced(ctx)
 				}
 			}
@@ -116,9 +116,9 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 	return err
 }
 
-// flush returns once no cut or promotion is under way. Precondition: a departure has begun.
+// flush returns once no cut or commit is under way. Precondition: a departure has begun.
 func (in *Instance) flush(ctx context.Context) error {
-	return in.submit(ctx, (*save.Machine).Submit, &save.Job{Purpose: save.Flush}).await(ctx)
+	return in.submit(ctx, &save.Job{Purpose: save.Flush}).await(ctx)
 }
 
 // Round commits a checkpoint for a handover, outside the byte budget. After the first that is slowed, or finds the store
@@ -133,11 +133,8 @@ func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) 
 func (in *Instance) round(ctx context.Context, slowed bool, beside ship.Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	if in.departure == nil && !slowed {
-		job := &save.Job{Purpose: save.Round, Caller: caller{ctx: in.ctx, target: beside}}
-		if err := in.submit(ctx, (*save.Machine).Stream, job).await(ctx); !errors.Is(err, save.ErrNotAhead) {
-			return err
-		}
+	if _, ahead := in.writer.Load().Backlog(); ahead && in.departure == nil && !slowed && in.maySpool() { // The follower's cuts go on meanwhile.
+		return in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: in.ctx, target: beside}}).await(ctx)
 	}
 	if err := in.depart(ctx); err != nil {
 		return err
@@ -145,7 +142,7 @@ func (in *Instance) round(ctx context.Context, slowed bool, beside ship.Beside) 
 	if d := in.departure; slowed && d.unslow == nil {
 		d.unslow = in.tree.Slow()
 	}
-	return in.submit(ctx, (*save.Machine).Submit, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
+	return in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
@@ -162,7 +159,7 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside ship.Beside) (
 	c, held := &lastCut{quiet: quiet}, make(chan heads.Kept, 1)
 	c.committing, c.endCommit = context.WithCancelCause(in.ctx)
 	job := &save.Job{Purpose: save.Last, Caller: caller{ctx: ctx, target: beside, last: c}, Held: func(kept heads.Kept) { held <- kept }}
-	c.submission = in.submit(ctx, (*save.Machine).Submit, job)
+	c.submission = in.submit(ctx, job)
 	select {
 	case kept := <-held:
 		in.departure.last = c

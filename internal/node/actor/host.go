@@ -231,7 +231,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			context.AfterFunc(in.ctx, h.config.Keys.Hold(in.record.Ring))
 			go in.watchParts()
 			go in.watchProgram()
-			in.running.Go(in.resumeOnceFollowed)
+			in.running.Go(in.resumeWithoutStore)
 			in.shareDisk()
 			in.claimSpool()
 			mu.Lock()

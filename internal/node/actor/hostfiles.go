@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -23,8 +25,9 @@ type savedFile struct {
 // hostFileUploads is how many host files of one cut are stored at once.
 const hostFileUploads = 8
 
-func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile) error {
-	return h.repo.Packs.PutHostFile(ctx, f.Hash, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
+// putHostFile leaves so many bytes of the store free.
+func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile, leave int64) error {
+	return h.repo.Packs.PutHostFileLeaving(ctx, f.Hash, leave, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
 }
 
 // putHostFiles stores the files with those hashes and sizes.
@@ -32,25 +35,45 @@ func (h *Host) putHostFiles(ctx context.Context, files map[string]int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(hostFileUploads)
 	for hash, size := range files {
-		group.Go(func() error { return h.putHostFile(ctx, fileref.HostFile{Hash: hash, Size: size}) })
+		group.Go(func() error { return h.putHostFile(ctx, fileref.HostFile{Hash: hash, Size: size}, 0) })
 	}
 	return group.Wait()
 }
 
-// saveHostFilesIfQuick is saveHostFiles for a provisional cut, which needs no store, and so goes on in the background. The files that are
-// not yet saved are sent to the follower, and stored by whoever commits the cut. It runs on the instance's goroutine.
-func (in *saver) saveHostFilesIfQuick(ctx context.Context, files []fileref.HostFile) error {
+// saveHostFilesBeside is saveHostFiles in the background, for a provisional cut. It returns a channel that is closed
+// once that has ended, or nil if it has begun nothing. It runs on the instance's goroutine.
+func (in *saver) saveHostFilesBeside(files []fileref.HostFile) <-chan struct{} {
 	if len(in.unsavedHostFiles(files)) == 0 || in.spool.savingFiles.Swap(true) {
 		return nil
 	}
-	brief, done := context.WithTimeout(ctx, storePatience)
+	ended := make(chan struct{})
 	in.running.Go(func() {
-		defer done()
+		defer close(ended)
 		defer in.spool.savingFiles.Store(false)
-		_ = in.saveHostFiles(in.ctx, files) // The next cut tries again, and a promotion reports a failure.
+		_ = in.saveHostFiles(in.ctx, files) // The next cut tries again, and a commit reports a failure.
 	})
-	<-brief.Done()
-	return nil
+	return ended
+}
+
+// hostFilePatience is how long an offer waits to learn that the store has its host files, which spares sending them.
+const hostFilePatience = 200 * time.Millisecond
+
+// awaitHostFiles comes before a delivery's offer. Files that are not saved by then are sent with it, and stored by whoever commits the cut.
+// If the store may lack the room for them, the follower had better keep a cut that it can commit, so the delivery is given up.
+func (in *saver) awaitHostFiles(d *ship.Delivery, files []fileref.HostFile, saved <-chan struct{}) {
+	if saved != nil {
+		select {
+		case <-saved:
+		case <-time.After(hostFilePatience):
+		}
+	}
+	var size int64
+	for _, n := range in.unsavedHostFiles(files) {
+		size += n
+	}
+	if size > 0 && !in.writer.Load().HasRoomFor(in.ctx, size) {
+		d.Stop()
+	}
 }
 
 // unsavedHostFiles returns, by hash, the sizes of those files that the store is not known to hold.
@@ -88,7 +111,7 @@ func (in *saver) saveHostFiles(ctx context.Context, files []fileref.HostFile) er
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
-			if err := h.putHostFile(ctx, f); err != nil {
+			if err := h.putHostFile(ctx, f, in.writer.Load().RoomForBacklog()); err != nil {
 				return fmt.Errorf("save host file %s: %w", f.Path, err)
 			}
 			if in.savedFiles.Store(f.Hash, true); !entry.noted {

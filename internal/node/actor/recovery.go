@@ -83,7 +83,7 @@ func (in *saver) audit() (whole bool, _ error) {
 	writer := in.writer.Load()
 	whole, err := writer.Audit(in.ctx)
 	in.endIfFenced(err)
-	if _, ahead := writer.Backlog(); ahead && !writer.MayRunAhead() { // No cut of its follower's counts before the next commit.
+	if _, ahead := writer.Backlog(); ahead && !writer.MaySpool() { // No cut of its follower's counts before the next commit.
 		in.feed.Void()
 		return false, err
 	}
@@ -108,7 +108,7 @@ func (in *saver) outliveRecovery() error {
 	if err != nil || whole {
 		return err
 	}
-	in.committedCut.Store(0)
+	in.keptCut.Store(0)
 	_, err = in.Checkpoint(in.ctx, "")
 	return err
 }

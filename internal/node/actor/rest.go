@@ -14,12 +14,14 @@ func (in *saver) Status() Status {
 	return in.readStatus()
 }
 
-// resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.
+// resting reports whether the store or the follower has a cut that still holds all of the actor, and if so sets its age to zero.
 // Only the actor's own processes change its volume.
 func (in *saver) resting() bool {
-	cut, now := in.committedCut.Load(), time.Now()
-	if cut == 0 || !in.tree.Unchanged() || in.logs.Unsaved() || in.commands.Changed() || in.committedCut.Load() != cut {
+	cut, now := in.keptCut.Load(), time.Now()
+	if cut == 0 || !in.tree.Unchanged() || in.logs.Unsaved() || in.commands.Changed() || in.keptCut.Load() != cut {
 		return false
+	} else if cut != in.committedCut.Load() {
+		return in.feed.StillHolds(cut, now)
 	}
 	in.updateStatus(func(s *Status) {
 		if now.After(s.CutAt) {

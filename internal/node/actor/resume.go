@@ -2,19 +2,16 @@ package actor
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/statefile"
-	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -23,75 +20,65 @@ import (
 // storedFilesFile has [saver.savedFiles] as it was at the newest provisional cut.
 const storedFilesFile = "stored-host-files.json"
 
-// resumePatience bounds the wait for the store, which is asked for what cannot be read of a spool.
-const resumePatience = 2 * time.Second
+const (
+	// openPatience is how long a recovered instance waits for the store, before it goes on without.
+	openPatience = 3 * time.Second
+	// resumePatience bounds the wait for the store, which is asked for what cannot be read of a spool.
+	resumePatience = 2 * time.Second
+	// largeBacklog is the least for which a new worker spools its first cut, although the store answers.
+	largeBacklog = 64 << 20
+)
 
-// resumeOnceFollowed is for a recovered instance, whose Open waits for the store.
-func (in *saver) resumeOnceFollowed() {
-	select {
-	case <-in.spool.followed:
-		in.resumeAhead(nil)
-	case <-in.ctx.Done():
-	}
-}
-
-// resumeAhead has a recovered instance saved from where its spool stands, if it can be, and reports whether it is. Head may be nil.
-// Only the first call decides.
-func (in *saver) resumeAhead(head *heads.Head) bool {
-	in.spool.resuming.Do(func() {
-		if in.recalled == 0 {
-			return
-		}
-		ctx, cancel := context.WithTimeout(in.ctx, resumePatience)
-		defer cancel()
-		writer, err := in.host.repo.WithCache(in.warmCopy.Dir()).ResumeWriter(ctx, in.record.Ring, packstore.NewSpool(in.path(spoolDir)), head)
-		if err != nil || !in.recalls(writer) {
-			if !errors.Is(err, fs.ErrNotExist) {
-				slog.Info("an actor's follower gets no cut before its next commit", "actor", in.record.Spec.Name, "reason", err)
-			}
-			return
-		}
-		hashes, _ := statefile.Load[[]string](in.path(storedFilesFile)) // Without it, the store is asked.
-		for _, hash := range hashes {
-			in.savedFiles.Store(hash, true)
-		}
-		in.spool.inherited.Store(true)
-		in.saveWith(writer)
-	})
-	return in.writer.Load() != nil
-}
-
-// recalls reports whether the last commit that an earlier worker has noted is one that a resumed writer knows.
-func (in *saver) recalls(writer *snapshot.Writer) bool {
-	u, _ := writer.Unfinished()
-	return writer.Head().Generation == in.recalled || u != nil && u.Generation == in.recalled
-}
-
-// A promotionMemo is what the next worker needs to commit a promotion, besides its upload.
-type promotionMemo struct {
-	Name      string
-	Pause     time.Duration
-	HostFiles []fileref.HostFile
-}
-
-func memoOf(swap *save.Step) []byte {
-	memo, _ := json.Marshal(promotionMemo{swap.Label, swap.Cut.Pause, swap.Cut.HostFiles}) // It is of plain fields.
-	return memo
-}
-
-// inheritSwap has a new machine repeat the swap that an earlier worker has left in doubt, if there is one.
-func (in *saver) inheritSwap(m *save.Machine) {
-	upload, data := in.writer.Load().Unfinished()
-	if upload == nil {
+// resumeWithoutStore has a recovered instance saved from where its spool stands, if it is followed and its Open is late.
+func (in *saver) resumeWithoutStore() {
+	if in.recalled == 0 || timers.Sleep(in.ctx, openPatience) != nil || chans.Await(in.ctx, in.spool.followed) != nil {
 		return
 	}
-	var memo promotionMemo
-	if err := json.Unmarshal(data, &memo); err != nil {
-		in.cancel(fmt.Errorf("finish the last worker's commit: %w", err))
+	in.opening.Lock()
+	defer in.opening.Unlock()
+	if in.writer.Load() != nil {
 		return
 	}
-	in.promotedAt = time.Now()
-	m.Inherit(in.promotedAt, save.Cut{At: upload.Kept().CutAt, Pause: memo.Pause, HostFiles: memo.HostFiles}, memo.Name, upload)
+	ctx, cancel := context.WithTimeout(in.ctx, resumePatience)
+	defer cancel()
+	writer, err := in.host.repo.ResumeWriter(ctx, in.record.Ring, packstore.NewSpool(in.path(spoolDir)), in.recalled)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Info("an actor's follower gets no cut before the store answers", "actor", in.record.Spec.Name, "reason", err)
+		}
+		return
+	}
+	hashes, _ := statefile.Load[[]string](in.path(storedFilesFile)) // Without it, the store is asked.
+	for _, hash := range hashes {
+		in.savedFiles.Store(hash, true)
+	}
+	in.saveWith(writer)
+}
+
+// openSpool gives a new writer the instance's spool. The volume has forgotten the changes that an earlier worker has put there.
+func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
+	spool := packstore.NewSpool(in.path(spoolDir))
+	err := writer.UseSpool(ctx, spool)
+	if errors.Is(err, snapshot.ErrSpoolLost) {
+		slog.Info("an actor's files are saved again in full", "actor", in.record.Spec.Name, "reason", err)
+		if err = in.volume.Resave(ctx, true); err == nil {
+			in.volume.ResaveUnlinked()
+			spool.Clear()
+		}
+	}
+	// A new worker's first cut of each actor holds all of its memory. Through the spool, a whole worker's would be sent twice.
+	backlog, _ := writer.Backlog()
+	in.spool.inherited.Store(backlog.StoredBytes >= largeBacklog)
+	in.spool.withheld.Store(in.recalled > 0 && backlog.StoredBytes < largeBacklog)
+	return err
+}
+
+// leaveToNextWorker is the last that the instance's goroutine does.
+func (in *saver) leaveToNextWorker() {
+	if errors.Is(in.Err(), ErrDetached) && in.feed.Followed() {
+		in.noteStoredFiles()
+		_ = in.writer.Load().Remember() // Otherwise that worker waits for the store.
+	}
 }
 
 // noteStoredFiles tells the next worker which host files the store has. It runs on the instance's goroutine.

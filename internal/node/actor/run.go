@@ -23,7 +23,7 @@ const (
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
 // It returns [heads.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
 func (in *saver) Open(ctx context.Context, head heads.Head) error {
-	if in.resumeAhead(&head) {
+	if in.writer.Load() != nil {
 		return nil
 	}
 	ctx, cancel := in.bound(ctx)
@@ -31,6 +31,11 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	repo := in.host.repo.WithCache(in.warmCopy.Dir())
 	head.Ring = in.record.Ring
 	writer, _, err := repo.NewWriter(ctx, head)
+	in.opening.Lock()
+	defer in.opening.Unlock()
+	if in.writer.Load() != nil { // It has gone on without the store meanwhile.
+		return nil
+	}
 	if err == nil && in.awaitedBy(writer.Head()) {
 		err = fmt.Errorf("generation %d: %w", in.recalled, blob.ErrNotFound)
 	}
@@ -50,13 +55,16 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	return nil
 }
 
+// waitingForStore begins the last error of an instance whose swap gets no answer.
+const waitingForStore = "waiting for the store: "
+
 // saveWith starts the instance's goroutine.
 func (in *saver) saveWith(writer *snapshot.Writer) {
 	writer.Stalled = func(err error) {
-		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
+		in.updateStatus(func(s *Status) { s.LastError = waitingForStore + err.Error() })
 	}
 	in.meter.open(writer.Head().Meter, in.record, in.path(meterFile))
-	writer.Meter = in.readMeter
+	writer.Meter, writer.Beside = in.readMeter, in.besideCompaction()
 	in.writer.Store(writer)
 	in.beginSaving()
 	in.running.Go(in.drive)

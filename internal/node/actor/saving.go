@@ -18,8 +18,9 @@ import (
 // A saver drives an instance's [save.Machine] on the instance's goroutine, and carries out its steps.
 type saver struct {
 	*parts
-	// writer is nil until Open.
-	writer atomic.Pointer[snapshot.Writer]
+	// writer is nil until Open, or until the instance goes on without the store. Opening is held by whoever sets it.
+	writer  atomic.Pointer[snapshot.Writer]
+	opening sync.Mutex
 	// running counts the instance's goroutine and its helpers. stopped is closed once that goroutine has ended.
 	running sync.WaitGroup
 	stopped chan struct{}
@@ -37,10 +38,10 @@ type saver struct {
 	asked chan struct{}
 	// mayLoad is closed when it is the volume's turn to load.
 	mayLoad chan struct{}
-	// hurried is what [Instance.Hurry] has last been told, and promoting says that a Promote step is under way.
-	hurried, promoting atomic.Bool
-	// committedCut is the generation of the last cut that was begun, or 0 if that is not committed.
-	committedCut atomic.Uint64
+	// hurried is what [Instance.Hurry] has last been told, and uploading says that an Upload step is under way.
+	hurried, uploading atomic.Bool
+	// keptCut is the sequence of the last cut that was begun, or 0 if that is neither spooled nor committed. committedCut is that of the last commit.
+	keptCut, committedCut atomic.Uint64
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
 	savedFiles sync.Map
 
@@ -50,10 +51,10 @@ type saver struct {
 	captured *cut
 	// book ends the commit whose Swap is over.
 	book func() (heads.Head, error)
-	// promotedAt is when the last promotion began.
-	promotedAt time.Time
-	trials     trials
-	pulse      pulse
+	// uploadBegan is when the last Upload step did.
+	uploadBegan time.Time
+	trials      trials
+	pulse       pulse
 	// historyLost says that the volume's saved history is to be dropped.
 	historyLost bool
 	// savedLookups is the version of those in the last cut, or 0 if that has failed.
@@ -80,7 +81,9 @@ func (in *saver) readMail(m *save.Machine) {
 	calls := in.mail.calls
 	in.mail.calls = nil
 	chans.Clear(in.mail.arrived)
-	chans.Clear(in.asked)
+	if _, commit := m.States(); commit != save.Swapping { // Otherwise the swap may be waiting for it.
+		chans.Clear(in.asked)
+	}
 	in.mail.mu.Unlock()
 	if err := in.Err(); err != nil {
 		m.Stop(err)
@@ -96,7 +99,11 @@ func (in *saver) initSaving() {
 	in.mail.arrived, in.asked, in.spool.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	in.feed = ship.NewFeed(in.ID(), feedSource{in})
 	in.client = sync.OnceValue(func() *sched.Client {
-		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved(), Ahead: in.spool.inherited.Load() && in.mayRunAhead()}, in.grant)
+		_, ahead := in.writer.Load().Backlog()
+		client := in.host.scheduler.Join(sched.Terms{
+			Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(),
+			Unsaved: in.unsaved(), Followed: in.maySpool(), Ahead: ahead,
+		}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		in.joined.Store(true)
 		return client
@@ -147,7 +154,7 @@ func (in *saver) drive() {
 		Scheduler: func() save.Scheduler { return in.client() }, Instance: facts{in},
 		OnRequest: interval < 0, Batches: interval == 0 || interval >= time.Second,
 	})
-	in.inheritSwap(m)
+	defer in.leaveToNextWorker()
 	for ended := in.ctx.Done(); ; {
 		in.readMail(m)
 		step, again := m.Next(time.Now())
@@ -173,8 +180,8 @@ func (in *saver) drive() {
 // take carries out a step, or begins one for the background.
 func (in *saver) take(m *save.Machine, s *save.Step) {
 	run := func() save.Result { return in.carryOut(s) }
-	if s.Kind == save.Promote {
-		run = in.beginPromotion(s)
+	if s.Kind == save.Upload {
+		run = in.beginUpload(s)
 	}
 	if s.Background {
 		in.running.Go(func() {
@@ -193,21 +200,15 @@ func (in *saver) carryOut(s *save.Step) (r save.Result) {
 	case save.Examine:
 		r.Finding = in.examine(s)
 	case save.Capture:
-		r = in.capture(s.Job)
+		r = in.capture(s)
 	case save.Spool:
 		r.Stats, r.Err = in.spoolCut(s)
-	case save.Upload:
-		r = in.upload(s)
 	case save.Swap:
 		in.swap(s)
 	case save.Book:
 		r.Head, r.Err = in.bookCommit(s)
 	case save.Settle:
 		r.Err = in.settle(s)
-	case save.OfferEarly:
-		in.offerEarly(s)
-	case save.Respool:
-		in.respool(s.Cut)
 	case save.Audit:
 		r.Whole, r.Err = in.audit()
 	case save.Evict:
@@ -224,17 +225,13 @@ func (f facts) Charged() int64 {
 	return bytes
 }
 
-func (f facts) Backlog() (uint64, bool) {
-	backlog, ahead := f.in.writer.Load().Backlog()
-	return backlog.StoredBytes - backlog.GrownBytes, ahead
-}
+func (f facts) Backlog() (snapshot.Stats, bool) { return f.in.writer.Load().Backlog() }
 
 func (f facts) Deserted() bool { return !f.in.feed.Followed() && f.in.feed.Progress().Holder != "" }
 
 func (f facts) CheckLabel(label string) error { return f.in.writer.Load().Head().CheckName(label) }
 
-func (f facts) MaySpool() bool    { return f.in.writer.Load().MayRunAhead() }
-func (f facts) MayRunAhead() bool { return f.in.mayRunAhead() }
-func (f facts) Hurried() bool     { return f.in.hurried.Load() }
-func (f facts) Wasteful() bool    { return f.in.writer.Load().Wasteful() }
-func (f facts) SpoolEvicted()     { f.in.noteSpoolEvicted() }
+func (f facts) MaySpool() bool { return f.in.maySpool() }
+func (f facts) Hurried() bool  { return f.in.hurried.Load() }
+func (f facts) Wasteful() bool { return f.in.writer.Load().Wasteful() }
+func (f facts) SpoolEvicted()  { f.in.noteSpoolEvicted() }

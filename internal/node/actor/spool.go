@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
-	"sync"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 )
 
 // This file is the owner's side of provisional cuts: it spools them and has them delivered.
-// None moves the watermark or the status of what is saved before its commit. See journal/hot-actors.md.
+// None moves the watermark or the status of what is saved before its commit. See journal/one-save-path.md.
 
 // spoolDir is in an instance's directory.
 const spoolDir = "spool"
@@ -39,14 +38,13 @@ type spool struct {
 	needed  atomic.Int64
 	// followed is signalled when the instance is given a follower.
 	followed chan struct{}
-	// resuming decides whether it carries on an earlier worker's spool, and inherited says that it does and has not committed since.
-	resuming  sync.Once
-	inherited atomic.Bool
+	// Until a new worker's first commit, inherited has cuts spooled before the follower is known, and withheld has none spooled unless one fails.
+	inherited, withheld atomic.Bool
 	// savingFiles says that the host files of a provisional cut are being stored.
 	savingFiles atomic.Bool
 	// storedFiles is what storedFilesFile has. Only the instance's goroutine uses it.
 	storedFiles []string
-	// failure is why the last promotion failed, unless a commit has come since. The lock of the instance's status guards it.
+	// failure is why the last commit of a provisional cut failed, unless a commit has come since. The lock of the instance's status guards it.
 	failure string
 }
 
@@ -56,13 +54,17 @@ func (h *Host) SetFollowers(followers map[string]ship.Follower) {
 	defer h.mu.Unlock()
 	for id, in := range h.instances {
 		follower, followed := followers[id]
-		if old := in.feed.SetFollower(follower); old != follower && followed {
+		old := in.feed.SetFollower(follower)
+		if old != follower && followed {
 			chans.Signal(in.spool.followed)
 		} else if old != follower {
 			in.tell((*save.Machine).Deserted)
 		}
 		if in.joined.Load() {
-			in.client().Followed(in.mayRunAhead())
+			if old != follower {
+				in.client().Replaced()
+			}
+			in.client().Followed(in.maySpool())
 		}
 	}
 }
@@ -82,10 +84,11 @@ func (s feedSource) UnsavedHostFiles(files []fileref.HostFile) map[string]int64 
 	return s.in.unsavedHostFiles(files)
 }
 
-// mayRunAhead needs a volume that can make up for the loss of the spool. A new worker does not wait to be told of the follower.
-func (in *saver) mayRunAhead() bool {
+// maySpool needs a volume that can make up for the loss of the spool.
+func (in *saver) maySpool() bool {
 	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.ledger.MaySpool(in.spool.needed.Load())
-	return (in.feed.Followed() || in.spool.inherited.Load()) && fits && writer != nil && writer.MayRunAhead() && in.volume.ResavesAll()
+	followed := (in.feed.Followed() || in.spool.inherited.Load()) && !in.spool.withheld.Load()
+	return followed && fits && writer != nil && writer.MaySpool() && in.volume.ResavesAll()
 }
 
 func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }
@@ -109,32 +112,19 @@ func (in *saver) noteSpoolEvicted() {
 	in.spool.needed.Store(spoolGrowth * int64(backlog.StoredBytes))
 }
 
-// openSpool gives a new writer the instance's spool. The volume has forgotten the changes that an earlier worker has put there.
-func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
-	spool := packstore.NewSpool(in.path(spoolDir))
-	err := writer.UseSpool(ctx, spool)
-	if !errors.Is(err, snapshot.ErrSpoolLost) {
-		return err
-	}
-	slog.Info("an actor's files are saved again in full", "actor", in.record.Spec.Name, "reason", err)
-	if err := in.volume.Resave(ctx, true); err != nil {
-		return err
-	}
-	in.volume.ResaveUnlinked()
-	spool.Clear()
-	return nil
-}
-
 // spoolCut makes the captured cut the newest provisional one, and begins to send it to the follower.
-func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, _ error) {
-	c, ctx := in.captured, in.ctx
+func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
+	c, ctx, writer := in.captured, in.ctx, in.writer.Load()
 	in.client().Captured(ctx, sizeOf(c.changes))
 	d := in.feed.Begin(ctx, c.HostFiles)
+	filesSaved := in.saveHostFilesBeside(c.HostFiles)
+	in.noteStoredFiles()
 	var offer *snapshot.Offer
-	err := in.saveHostFilesIfQuick(ctx, c.HostFiles)
-	if err == nil {
-		in.noteStoredFiles()
-		offer, stats, err = in.writer.Load().Spool(ctx, in.content(c), d.Add)
+	if s.Upload != nil {
+		stats = s.Upload.Stats
+		offer, err = writer.SpoolUpload(ctx, s.Upload, d.Add)
+	} else {
+		offer, stats, err = writer.Spool(ctx, in.content(c), d.Add)
 	}
 	if errors.Is(err, packstore.ErrSpool) {
 		in.spool.refused.Store(new(time.Now()))
@@ -148,25 +138,16 @@ func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, _ error) {
 		d.Stop()
 		return snapshot.Stats{}, err
 	}
-	in.noteKept(c, stats.ChangedBytes)
-	offers := []*snapshot.Offer{offer}
-	if s.Upload == nil { // Otherwise the status says why that swap waits.
-		in.updateStatus(func(status *Status) { status.LastError = in.spool.failure })
-	} else if early, err := in.writer.Load().OfferEarly(d.Context(), s.Upload, d.Add); early != nil {
-		// The early offer goes first, since a later cut on the old base would void the follower's cut on the new one.
-		offers = []*snapshot.Offer{early, offer}
-	} else if err != nil {
-		d.Fail(err)
-	}
-	in.deliver(d, c.At, offers...)
-	return stats, nil
-}
-
-// deliver finishes a delivery in the background. Only the next provisional cut waits for that.
-func (in *saver) deliver(d *ship.Delivery, at time.Time, offers ...*snapshot.Offer) {
+	in.noteKept(c, offer.Cut.Sequence, stats.ChangedBytes)
+	in.updateStatus(func(status *Status) {
+		if !strings.HasPrefix(status.LastError, waitingForStore) {
+			status.LastError = in.spool.failure
+		}
+	})
 	done := in.client().Delivering()
-	go func() {
-		defer done()
-		d.Finish(at, offers...)
+	go func() { // Only the next provisional cut waits for this.
+		in.awaitHostFiles(d, c.HostFiles, filesSaved)
+		done(d.Finish(c.At, offer) != nil)
 	}()
+	return stats, nil
 }

@@ -40,7 +40,7 @@ func TestAVolumeThatCouldNotMakeUpForItsSpoolDoesNotRunAhead(t *testing.T) {
 	in.writer.Store(writer)
 	in.feed = ship.NewFeed("a", nil)
 	in.feed.SetFollower(new(ship.Sender).Follower("elsewhere", "a"))
-	if !writer.MayRunAhead() || in.mayRunAhead() {
-		t.Errorf("its writer may run ahead: %v; the instance may: %v", writer.MayRunAhead(), in.mayRunAhead())
+	if !writer.MaySpool() || in.maySpool() {
+		t.Errorf("its writer may run ahead: %v; the instance may: %v", writer.MaySpool(), in.maySpool())
 	}
 }

@@ -17,7 +17,7 @@ type pulse struct {
 	faults int64
 }
 
-// onlyTicks reports whether the actor has done nothing since its last commit that is worth a cut before its interval ends:
+// onlyTicks reports whether the actor has done nothing since its last cut that is worth a cut before its interval ends:
 // no byte has passed in or out, no file was written, and it has hardly run since the last call.
 // Precondition: it runs on the instance's goroutine.
 func (in *saver) onlyTicks() bool {
@@ -31,5 +31,5 @@ func (in *saver) onlyTicks() bool {
 	has, hasErr := group.Resident()
 	in.pulse.faults = has.Faults
 	return errors.Join(err, hasErr) == nil && float64((has.Faults-last.faults)*page.Size) < tickRate*since.Seconds() &&
-		in.committedCut.Load() != 0 && !in.logs.Unsaved() && !in.commands.Changed() && in.tree.Silent() && in.volume.Unchanged(in.ctx)
+		in.keptCut.Load() != 0 && !in.logs.Unsaved() && !in.commands.Changed() && in.tree.Silent() && in.volume.Unchanged(in.ctx)
 }

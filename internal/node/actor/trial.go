@@ -61,8 +61,8 @@ type trials struct {
 type request struct {
 	// routine says that nobody waits for it, last that its actor stays stopped, and moves that it is part of a move.
 	routine, last, moves bool
-	// provisional says that it is for the follower, if it can be, and promoted that its promotion then begins at once.
-	provisional, promoted bool
+	// provisional says that it may go to the follower untried.
+	provisional bool
 }
 
 // vetCut returns a [*life.CaptureError] if c cannot be restored, and an [errMistrial] if that is unknown.

@@ -88,7 +88,7 @@ func (in *saver) tryRestore(ctx context.Context, c *cut, changes []page.Change, 
 	pages := writer.Preview(changes)
 	defer pages.Close()
 	source := trialSource{pages, storeWatch{trial.cancel, trialPatience}}
-	if req.provisional && !req.promoted {
+	if req.provisional {
 		source.patience = storePatience
 	}
 	silence := source.expect()

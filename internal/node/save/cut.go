@@ -1,11 +1,9 @@
 package save
 
 import (
-	"cmp"
+	"time"
 
 	"github.com/stet-run/stet/internal/node/sched"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A CutState is how far the job in the cut lane has come.
@@ -15,176 +13,136 @@ type CutState int
 const (
 	Idle CutState = iota
 	Examining
-	// Waiting awaits the end of the promotion, whose generation comes first.
-	Waiting
 	Capturing
+	// Lent awaits the commit lane, which reads the cut's pages where they were captured.
+	Lent
 	Spooling
-	Uploading
-	// Held awaits the word of a departure on its Last cut.
-	Held
-	// Committing awaits a Swap and its Book.
-	Committing
 	Settling
 )
 
-// MostCuts is how many cuts a job may upload: one finds that the store has lost pages, and the next may find more.
-const MostCuts = 3
+const (
+	// MostCuts is how many cuts a job may lend: one finds that the store has lost pages, and the next may find more.
+	MostCuts = 3
+	// Patience is how long a cut that could be spooled stays lent.
+	Patience = 1500 * time.Millisecond
+	// mostLent bounds the bytes that the commit of such a cut is expected to store. A larger one reaches the follower first.
+	mostLent = 16 << 20
+)
 
 // The cutLane takes one job at a time.
 type cutLane struct {
 	state CutState
 	job   *Job
-	// captured says that the job has a cut to settle. Of that cut, untried says that its restore could not be tried.
-	captured, untried bool
-	cut               Cut
-	// upload is that cut's, from Held on.
-	upload *snapshot.Upload
-	// resume goes on after Waiting.
-	resume func()
-	// calledOff, if not nil, ends Waiting or Held. handover, if not nil, ends Held with a commit.
-	calledOff error
-	handover  *heads.Owner
-	accepts   bool
+	cut   Cut
+	// overdue, if not zero, is when a cut that is lent goes to the spool.
+	overdue time.Time
 }
 
-// begin takes a job that the scheduler knows to have begun, or a Flush.
+// begin takes a job that the scheduler knows to have begun. Precondition: the commit lane is free, unless the job's purpose is Follow.
 func (m *Machine) begin(job *Job) {
-	m.cut = cutLane{job: job}
-	switch {
-	case job.Purpose == Flush:
-		m.afterPromotion(func() { m.finish(Outcome{}) })
-	case job.Route == ToStore:
-		m.afterPromotion(m.capture)
-	default:
-		m.capture()
-	}
-}
-
-// afterPromotion calls resume once no promotion is under way.
-func (m *Machine) afterPromotion(resume func()) {
-	if m.promotion.state == None {
-		resume()
-	} else {
-		m.cut.state, m.cut.resume = Waiting, resume
-	}
-}
-
-// advanceWait commits the promotion that the job waits for. Once that has begun, the job can no longer be called off.
-func (m *Machine) advanceWait() bool {
-	p, cause := m.promotion.state, cmp.Or(m.stopped, m.cut.calledOff)
-	switch {
-	case p == None:
-		m.cut.resume()
-	case p == Swapping:
-		return false
-	case cause != nil && m.cut.captured:
-		m.settle(Outcome{Err: cause})
-	case cause != nil:
-		m.finish(Outcome{Err: cause})
-	case p == Stored:
-		m.commitPromotion()
-	default:
-		return false
-	}
-	return true
-}
-
-func (m *Machine) capture() {
-	c, job := &m.cut, m.cut.job
-	c.state, c.captured = Capturing, true
-	job.cuts++
-	m.do(Step{Kind: Capture, Job: job}, func(r Result) {
-		c.cut, c.untried = r.Cut, r.Mistrial != nil
-		spools := job.Route != ToStore && m.Instance.MaySpool()
-		// An untried cut goes on only if the work in it could otherwise be lost with the host.
-		mayPassUntried := spools && job.Route == ToFollower || m.Instance.Hurried()
-		switch {
-		case r.Err != nil:
-			m.settle(Outcome{Err: r.Err})
-		case c.untried && !mayPassUntried:
-			m.settle(Outcome{Err: r.Mistrial})
-		case spools:
-			m.spool()
-		case m.promotion.swapping() != nil:
-			m.settle(Outcome{Err: errCommitWaits})
-		default:
-			m.afterPromotion(m.upload)
-		}
+	m.cut = cutLane{state: Capturing, job: job}
+	spoolable := m.spoolable()
+	m.do(Step{Kind: Capture, Job: job, MayPassUntried: spoolable && job.Purpose <= Routine}, func(r Result) {
+		m.cut.cut, m.cut.cut.untried = r.Cut, r.Mistrial != nil
+		m.place(r)
 	})
 }
 
-func (m *Machine) spool() {
+// spoolable reports whether the cut in the lane may go to the spool.
+func (m *Machine) spoolable() bool {
+	job := m.cut.job
+	return m.stopped == nil && m.departure.state != departed && !job.lendsOnly && m.Instance.MaySpool()
+}
+
+// place decides where a captured cut goes.
+func (m *Machine) place(r Result) {
+	c, spoolable := &m.cut, m.spoolable()
+	backlog, _ := m.Instance.Backlog()
+	// An untried cut goes on only if the work in it could otherwise be lost with the host.
+	committable := !c.cut.untried || m.Instance.Hurried()
+	switch {
+	case r.Err != nil:
+		m.settle(Outcome{Err: r.Err})
+	case spoolable && (c.job.Purpose == Follow || c.job.Purpose == Routine && !committable):
+		m.spool(false)
+	case !committable:
+		m.settle(Outcome{Err: r.Mistrial})
+	case m.commit.state != None:
+		m.settle(Outcome{Err: errCommitWaits})
+	case spoolable && r.Size+backlog.StoredBytes > mostLent:
+		m.spool(true)
+	default:
+		m.lend(spoolable)
+	}
+}
+
+func (m *Machine) lend(spoolable bool) {
+	c := &m.cut
+	c.state, c.overdue = Lent, time.Time{}
+	c.job.lent++
+	if spoolable {
+		c.overdue = m.now.Add(Patience)
+	}
+	m.beginCommit(c.job, c.cut)
+}
+
+// takeBack ends the loan of a cut whose commit has failed. If the store alone is to blame, the cut goes to the spool and is taken from there.
+func (m *Machine) takeBack(err error) {
+	if m.cut.overdue.IsZero() || IsLost(err) || !m.spoolable() {
+		m.settle(Outcome{Err: err})
+		return
+	}
+	m.spool(true)
+}
+
+// spool makes the cut the newest provisional one. commits says that its commit begins then.
+func (m *Machine) spool(commits bool) {
 	c := &m.cut
 	c.state = Spooling
-	m.do(Step{Kind: Spool, Job: c.job, Cut: c.cut, Upload: m.promotion.swapping()}, func(r Result) {
-		if r.Err != nil {
-			m.settle(Outcome{Err: r.Err})
-			return
-		}
-		m.promotion.newest = spooledCut{Cut: c.cut, untried: c.untried}
-		m.settle(Outcome{Spooled: true, Stats: r.Stats, Pause: c.cut.Pause})
-	})
-}
-
-func (m *Machine) upload() {
-	c := &m.cut
-	c.state = Uploading
-	m.do(Step{Kind: Upload, Job: c.job, Cut: c.cut}, func(r Result) {
-		c.upload = r.Upload
+	m.do(Step{Kind: Spool, Job: c.job, Cut: c.cut}, func(r Result) {
 		switch {
-		case r.Err != nil:
-			m.settle(Outcome{Err: r.Err})
-		case c.job.Purpose == Last:
-			c.state, c.calledOff = Held, nil
-			c.job.Held(r.Kept)
+		case r.Err == nil:
+			m.noteSpooled(r, commits)
+		case commits && m.stopped == nil:
+			c.job.lendsOnly = true
+			m.lend(false)
 		default:
-			m.commit()
+			m.settle(Outcome{Err: r.Err})
 		}
 	})
 }
 
-func (m *Machine) advanceHold() bool {
-	switch cause := cmp.Or(m.stopped, m.cut.calledOff); {
-	case m.cut.handover != nil:
-		m.commit()
-	case cause != nil:
-		m.settle(Outcome{Err: cause})
-	default:
-		return false
-	}
-	return true
-}
-
-func (m *Machine) commit() {
+// spoolLent frees the cut lane of a cut whose swap is overdue. That swap goes on.
+func (m *Machine) spoolLent() {
 	c := &m.cut
-	c.state = Committing
-	swap := Step{
-		Kind: Swap, Job: c.job, Cut: c.cut, Upload: c.upload, Label: c.job.Label, Handover: c.handover, Accepts: c.accepts,
-		Batch: m.Batches && c.job.Purpose == Routine && len(m.requests) == 0,
+	c.overdue = time.Time{}
+	if !m.spoolable() {
+		return
 	}
-	m.do(swap, func(Result) { m.book(swap, m.settle) })
+	c.state = Spooling
+	m.do(Step{Kind: Spool, Job: c.job, Cut: c.cut, Upload: m.commit.step.Upload}, func(r Result) {
+		c.state = Lent
+		if r.Err == nil {
+			m.commit.step.Lent = false
+			m.noteSpooled(r, true)
+		}
+	})
 }
 
-// book follows a Swap in either lane.
-func (m *Machine) book(swap Step, then func(Outcome)) {
-	swap.Kind, swap.Background = Book, false
-	m.do(swap, func(r Result) {
-		if r.Err != nil {
-			then(Outcome{Err: r.Err})
-			return
-		}
-		then(Outcome{Generation: swap.Upload.Generation, Head: r.Head, Stats: swap.Upload.Stats, Pause: swap.Cut.Pause})
-	})
+func (m *Machine) noteSpooled(r Result, commits bool) {
+	m.newest = m.cut.cut
+	m.settle(Outcome{Spooled: true, Stats: r.Stats, Pause: m.newest.Pause, commits: commits})
 }
 
 // settle closes the job's cut. An actor that is held cannot give another.
 func (m *Machine) settle(o Outcome) {
 	job := m.cut.job
-	again := IsLost(o.Err) && job.cuts < MostCuts && job.Purpose != Last
+	again := IsLost(o.Err) && job.lent < MostCuts && job.Purpose != Last && m.commit.state == None
 	m.cut.state = Settling
 	m.do(Step{Kind: Settle, Job: job, Err: o.Err, Again: again}, func(r Result) {
 		if again {
-			m.capture()
+			job.lendsOnly = true
+			m.begin(job)
 			return
 		}
 		o.Err = r.Err
@@ -192,34 +150,26 @@ func (m *Machine) settle(o Outcome) {
 	})
 }
 
-// finish ends the job, and leaves the lane idle.
+// finish leaves the lane idle. It ends the job, unless that goes on in the commit lane.
 func (m *Machine) finish(o Outcome) {
 	job := m.cut.job
 	m.cut = cutLane{}
-	if job.Purpose == Flush {
-		job.tell(o)
-		return
-	}
-	promotes := job.Route == ViaSpool && o.Spooled
-	if job.Route == ViaSpool && m.mayPromote { // This job takes the place of the promotion that was granted.
-		m.declinePromotion()
+	if o.commits && m.mayCommit { // This job takes the place of the commit that was granted.
+		m.declineCommit()
 	}
 	report := m.describe(o)
-	report.Promoted = promotes
-	m.Scheduler().Followed(m.Instance.MayRunAhead())
+	report.Committing = o.commits
+	m.Scheduler().Followed(m.Instance.MaySpool())
 	m.end(report)
-	if o.Err == nil && m.Instance.Wasteful() {
+	if o.Generation > 0 && m.Instance.Wasteful() {
 		m.Scheduler().Want(sched.Compact)
 	}
-	switch {
-	case promotes:
-		m.promote(job)
-	case job.Route == ViaSpool:
-		job.tell(m.blameSpool(o))
-	default:
+	if !o.commits {
 		job.tell(o)
+	} else if m.commit.state == None {
+		m.beginCommit(job, m.newest)
 	}
-	if job.evicts {
+	if job.Purpose <= Requested {
 		m.evictIfFailing(o.Err != nil)
 	}
 }

@@ -8,7 +8,7 @@ type departureState int
 
 const (
 	staying departureState = iota
-	// departing awaits the end of the job under way.
+	// departing awaits the end of the cut under way.
 	departing
 	departed
 )
@@ -24,7 +24,7 @@ func (d *departure) begin() {
 	d.began()
 }
 
-// Depart calls began once the job under way is over. From then until Return, only submitted jobs are taken.
+// Depart calls began once the cut under way is over. From then until Return, only submitted jobs are taken.
 func (m *Machine) Depart(began func()) {
 	m.departure = departure{departing, began}
 	m.dropSubmitted(ErrCalledOff)
@@ -36,43 +36,19 @@ func (m *Machine) Return() {
 	m.dropSubmitted(ErrCalledOff)
 }
 
-// Submit takes a Round, a Last or a Flush. Precondition: a departure has begun.
+// Submit takes a Round, a Last or a Flush. Only a Round may come before a departure, and further cuts then reach the follower meanwhile.
 func (m *Machine) Submit(job *Job) {
 	m.dropSubmitted(ErrCalledOff)
 	m.submitted = job
 }
 
-// Stream takes a Round before any departure, for an instance that is ahead of the store. Its follower gets further cuts meanwhile.
-// The job ends with [ErrNotAhead] for any other instance.
-func (m *Machine) Stream(job *Job) {
-	if !m.streams() {
-		job.tell(Outcome{Err: ErrNotAhead})
-		return
-	}
-	job.Route, job.evicts = ViaSpool, true
-	m.Submit(job)
-}
-
-func (m *Machine) takeStream() {
-	if m.streams() {
-		m.takeSubmitted()
-	} else {
-		m.dropSubmitted(ErrNotAhead)
-	}
-}
-
-func (m *Machine) takeSubmitted() bool {
+func (m *Machine) takeSubmitted() {
 	job := m.submitted
-	m.submitted = nil
-	switch {
-	case job == nil:
-		return false
-	case job.Purpose == Flush:
-		m.begin(job)
-	default:
+	if m.submitted = nil; job.Purpose == Flush {
+		job.tell(Outcome{})
+	} else {
 		m.hurry(job)
 	}
-	return true
 }
 
 func (m *Machine) dropSubmitted(cause error) {
@@ -82,25 +58,23 @@ func (m *Machine) dropSubmitted(cause error) {
 	}
 }
 
-// Cancel ends a submitted job that has not begun, or that waits for a promotion's upload. Any other goes on.
+// Cancel ends a submitted job that has not begun. Any other goes on.
 func (m *Machine) Cancel(job *Job, cause error) {
 	if job == m.submitted {
 		m.dropSubmitted(cause)
-	} else if job == m.cut.job && m.cut.state == Waiting && !m.cut.captured {
-		m.cut.calledOff = cause
 	}
 }
 
 // HandOver commits the Held cut, and gives the actor to an owner in the same swap. The zero Owner suspends the actor.
 func (m *Machine) HandOver(to heads.Owner, accepts bool) {
-	if m.cut.state == Held {
-		m.cut.handover, m.cut.accepts = &to, accepts
+	if c := &m.commit; c.state == Held {
+		c.step.Handover, c.step.Accepts = &to, accepts
 	}
 }
 
 // CallOff gives the Held cut up, unless it has been handed over.
 func (m *Machine) CallOff() {
-	if m.cut.state == Held {
-		m.cut.calledOff = ErrCalledOff
+	if m.commit.state == Held {
+		m.commit.calledOff = ErrCalledOff
 	}
 }

@@ -8,9 +8,6 @@ import (
 
 // This file makes jobs of the scheduler's grants, and of the troubles that cannot wait for one.
 
-// A follower is sent routine generations of over bulkyCut bytes while they are stored. If it fetched them, it would always lack the newest.
-const bulkyCut = 32 << 20
-
 // emptyAgain is how soon a spool that could not be emptied is tried again.
 const emptyAgain = 5 * time.Second
 
@@ -22,30 +19,21 @@ func (m *Machine) takeGrant() {
 		return
 	}
 	if grant.Provisional {
-		m.examine(Step{Job: &Job{Route: ToFollower, evicts: true}}, charged)
+		m.examine(Step{Job: &Job{Purpose: Follow}, MayWait: m.Scheduler().MayWait()}, charged)
 		return
 	}
 	label, requests := m.takeRequests()
 	if len(requests) == 0 {
-		job := &Job{CopyToFollower: m.bulky, Then: m.noteBulk, evicts: true}
-		m.examine(Step{Job: job, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
+		m.examine(Step{Job: &Job{Purpose: Routine}, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
 		return
 	}
-	job := &Job{Purpose: Requested, Label: label, evicts: true}
-	if m.streams() && m.promotion.state == None {
-		job.Route = ViaSpool
-	}
-	job.Then = func(o Outcome) {
-		if job.Route == ToStore {
-			m.noteBulk(o)
-		}
-		m.answer(requests, o)
-	}
 	m.charged = charged
-	m.begin(job)
+	m.begin(&Job{Purpose: Requested, Label: label, Then: func(o Outcome) {
+		for _, r := range requests {
+			r.Then(o)
+		}
+	}})
 }
-
-func (m *Machine) noteBulk(o Outcome) { m.bulky = o.Stats.StoredBytes-o.Stats.GrownBytes > bulkyCut }
 
 // examine begins the routine job of s, if the actor has done enough.
 func (m *Machine) examine(s Step, charged int64) {
@@ -58,7 +46,7 @@ func (m *Machine) examine(s Step, charged int64) {
 			m.end(sched.Outcome{Unchanged: true})
 		case r.Finding == Ticking:
 			m.end(sched.Outcome{Ticking: true})
-		case r.Finding == TooLarge || m.OnRequest && s.Job.Route == ToStore:
+		case r.Finding == TooLarge || m.OnRequest:
 			m.end(sched.Outcome{})
 		default:
 			m.charged = charged
@@ -86,7 +74,7 @@ func (m *Machine) emptySpool() {
 	m.crowded = false
 	if _, ahead := m.Instance.Backlog(); ahead && m.now.Sub(m.emptied) >= emptyAgain {
 		m.Instance.SpoolEvicted()
-		m.hurry(&Job{Then: func(Outcome) { m.emptied = m.now }})
+		m.hurry(&Job{Purpose: Routine, lendsOnly: true, Then: func(Outcome) { m.emptied = m.now }})
 	}
 }
 
@@ -96,6 +84,6 @@ func (m *Machine) Deserted() { m.deserted = true }
 func (m *Machine) saveDeserted() {
 	m.deserted = false
 	if m.Instance.Deserted() {
-		m.hurry(&Job{})
+		m.hurry(&Job{Purpose: Routine, lendsOnly: true})
 	}
 }

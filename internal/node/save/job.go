@@ -13,38 +13,25 @@ import (
 type Purpose int
 
 const (
+	// Follow is a cut that no commit follows at once.
+	Follow Purpose = iota
 	// Routine is a checkpoint that nobody waits for.
-	Routine Purpose = iota
+	Routine
 	// Requested is a checkpoint that answers requests.
 	Requested
-	// Round is a checkpoint of a departure, after which the actor runs on.
+	// Round is a checkpoint of a handover, after which the actor runs on.
 	Round
 	// Last is the checkpoint that ends a departure. The actor stays stopped, and the commit waits for [Machine.HandOver].
 	Last
-	// Flush takes no cut. It ends once no promotion is under way, so that an exit can commit the actor's files.
+	// Flush takes no cut. It ends once no commit is under way, so that an exit can commit the actor's files.
 	Flush
 )
 
-// A Route is the way that a job's cut takes. A cut that cannot be spooled goes to the store, whatever its route.
-type Route int
-
-const (
-	// ToStore commits the cut at once.
-	ToStore Route = iota
-	// ToFollower spools the cut.
-	ToFollower
-	// ViaSpool spools the cut and promotes it at once, so that further cuts reach the follower while gigabytes are stored.
-	ViaSpool
-)
-
-// A Job is one checkpoint. Its submitter sets the exported fields, except Route.
+// A Job is one cut and, unless its purpose is Follow, its commit.
 type Job struct {
 	Purpose Purpose
-	Route   Route
 	// Label, if not empty, keeps the generation.
 	Label string
-	// CopyToFollower has the follower sent the packs while they are stored.
-	CopyToFollower bool
 	// Caller is for the driver.
 	Caller any
 	// Held hears the generation that a Last cut would be, once that cut is uploaded.
@@ -52,9 +39,9 @@ type Job struct {
 	// Then, if not nil, hears the outcome. Neither function may wait.
 	Then func(Outcome)
 
-	// cuts counts the captures. evicts says that a lasting failure moves the actor's stage to disk.
-	cuts   int
-	evicts bool
+	// lent counts its cuts that have been, and lendsOnly keeps further ones from the spool.
+	lent      int
+	lendsOnly bool
 }
 
 func (j *Job) tell(o Outcome) {
@@ -63,7 +50,7 @@ func (j *Job) tell(o Outcome) {
 	}
 }
 
-// An Outcome is how a job or a promotion has ended.
+// An Outcome is how a job or a commit has ended.
 type Outcome struct {
 	// Generation is 0 unless a cut has been committed.
 	Generation uint64
@@ -74,6 +61,9 @@ type Outcome struct {
 	Stats   snapshot.Stats
 	Pause   time.Duration
 	Err     error
+
+	// commits says that the job of a spooled cut goes on in the commit lane.
+	commits bool
 }
 
 // A Moment is a point in an instance's life, as fine as its cuts can tell.
@@ -86,17 +76,16 @@ type Cut struct {
 	At        time.Time
 	Pause     time.Duration
 	HostFiles []fileref.HostFile
-	// Inherited says that an earlier worker has captured the cut, which therefore has no moment.
-	Inherited bool
+
+	// untried says that its restore could not be tried.
+	untried bool
 }
 
 var (
 	// ErrCalledOff ends a job that its submitter has given up.
 	ErrCalledOff = errors.New("the handover was called off")
-	// ErrNotAhead ends a job of [Machine.Stream] that has saved nothing. The same job can go straight to the store.
-	ErrNotAhead = errors.New("the instance cannot run ahead of the store")
 
-	// errCommitWaits fails a cut that can no longer be spooled, while the swap of an earlier one is under way.
+	// errCommitWaits fails a cut that can no longer be spooled, while the commit of an earlier one is under way.
 	errCommitWaits = errors.New("the last commit still waits for the store")
 )
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // A Scheduler is the actor's side of its worker's [sched.Plan]. Its grants come back through [Machine.Granted], after the call.
@@ -15,8 +16,7 @@ type Scheduler interface {
 	Hurry()
 	End(sched.Outcome)
 	Followed(bool)
-	Inherit()
-	Promoted(sched.Outcome)
+	Committed(sched.Outcome)
 	Want(sched.Kind)
 }
 
@@ -24,11 +24,10 @@ type Scheduler interface {
 type Instance interface {
 	// Charged returns the memory that the actor has, page cache included.
 	Charged() int64
-	// Backlog returns what promoting the newest spooled cut would cost, and whether the store lacks such a cut.
-	Backlog() (bytes uint64, ahead bool)
-	// MaySpool reports whether the spool can take a cut. MayRunAhead also needs a follower, and room.
+	// Backlog returns about what committing the newest spooled cut would store, and whether the store lacks such a cut.
+	Backlog() (_ snapshot.Stats, ahead bool)
+	// MaySpool reports whether the instance has a follower, and a spool that can take a cut.
 	MaySpool() bool
-	MayRunAhead() bool
 	// Deserted reports whether the instance has no follower, while its last one holds a cut that the store lacks.
 	Deserted() bool
 	// Hurried reports whether the instance is about to lose its host.
@@ -63,23 +62,23 @@ type Machine struct {
 	stopped error
 
 	cut       cutLane
-	promotion promotionLane
+	commit    commitLane
 	departure departure
+	// newest is the last cut that this worker has spooled, or zero.
+	newest Cut
 
-	// These wait for the cut lane to be idle. Any may be nil or false.
-	submitted  *Job
-	audit      func(Result)
-	grant      *sched.Job
-	mayPromote bool
-	crowded    bool
-	deserted   bool
-	requests   []*Request
+	// These wait for the cut lane to be idle, and all but a grant for the follower also for the commit lane. Any may be nil or false.
+	again, submitted *Job
+	audit            func(Result)
+	grant            *sched.Job
+	mayCommit        bool
+	crowded          bool
+	deserted         bool
+	requests         []*Request
 
 	// charged is the actor's memory before its last granted cut.
 	charged int64
-	// bulky says that the last granted cut that was committed at once rewrote over bulkyCut.
-	bulky bool
-	// failed says that the last granted cut did.
+	// failed says that the last cut that was not a departure's did.
 	failed bool
 	// emptied is when the spool last gave its room back.
 	emptied time.Time
@@ -89,7 +88,7 @@ type Machine struct {
 func New(c Config) *Machine { return &Machine{Config: c} }
 
 // States returns those of the two lanes.
-func (m *Machine) States() (CutState, PromotionState) { return m.cut.state, m.promotion.state }
+func (m *Machine) States() (CutState, CommitState) { return m.cut.state, m.commit.state }
 
 // Next returns a step to carry out. If there is none, again is when to call next if nothing happens before, or zero.
 func (m *Machine) Next(now time.Time) (step *Step, again time.Time) {
@@ -98,8 +97,10 @@ func (m *Machine) Next(now time.Time) (step *Step, again time.Time) {
 	}
 	if len(m.ready) > 0 {
 		step, m.ready = m.ready[0], m.ready[1:]
-	} else if m.promotion.state == Swapping && now.Before(m.promotion.cutsFrom) {
-		again = m.promotion.cutsFrom
+	} else if m.cut.state == Lent && m.commit.state == Swapping {
+		again = m.cut.overdue
+	} else if now.Before(m.commit.cutsFrom) {
+		again = m.commit.cutsFrom
 	}
 	return step, again
 }
@@ -118,33 +119,37 @@ func (m *Machine) do(s Step, then func(Result)) {
 // advance begins the most urgent work that can begin, and reports whether there was any.
 // Precondition: no step that takes turns is under way.
 func (m *Machine) advance() bool {
-	switch p := m.promotion.state; {
-	case p == Answered:
-		m.bookPromotion()
-	case m.cut.state == Waiting:
-		return m.advanceWait()
-	case m.cut.state == Held:
+	switch {
+	case m.commit.state == Answered:
+		m.book()
+	case m.commit.state == Held:
 		return m.advanceHold()
+	case m.cut.state == Lent:
+		if m.cut.overdue.IsZero() || m.now.Before(m.cut.overdue) {
+			return false
+		}
+		m.spoolLent()
 	case m.stopped != nil:
 		return false
-	case p == Swapping:
-		return m.cutBesideSwap()
-	case m.departure.state == departed:
-		return m.takeSubmitted()
 	case m.departure.state == departing:
 		m.departure.begin()
+	case m.commit.state != None:
+		return m.cutBesideCommit()
+	case m.submitted != nil:
+		m.takeSubmitted()
+	case m.departure.state == departed:
+		return false
+	case m.again != nil:
+		m.hurry(m.again)
+		m.again = nil
 	case m.audit != nil:
 		m.beginAudit()
-	case m.submitted != nil && p == None:
-		m.takeStream()
-	case p == Stored:
-		m.commitPromotion()
-	case m.mayPromote:
-		m.promoteNewest()
 	case m.crowded:
 		m.emptySpool()
 	case m.deserted:
 		m.saveDeserted()
+	case m.mayCommit:
+		m.commitNewest()
 	case m.grant != nil:
 		m.takeGrant()
 	default:
@@ -153,10 +158,19 @@ func (m *Machine) advance() bool {
 	return true
 }
 
-// Granted takes the scheduler's leave for a cut or a promotion.
+// cutBesideCommit takes a cut for the follower while the store is at work. Any other job waits for the commit.
+func (m *Machine) cutBesideCommit() bool {
+	if m.grant == nil || !m.grant.Provisional || m.departure.state == departed || m.now.Before(m.commit.cutsFrom) {
+		return false
+	}
+	m.takeGrant()
+	return true
+}
+
+// Granted takes the scheduler's leave for a cut or a commit.
 func (m *Machine) Granted(job sched.Job) {
-	if job.Kind == sched.Promote {
-		m.mayPromote = true
+	if job.Kind == sched.Commit {
+		m.mayCommit = true
 	} else {
 		m.grant = &job
 	}
@@ -165,7 +179,7 @@ func (m *Machine) Granted(job sched.Job) {
 // SetCharged says how much memory the actor had before any cut, so that the first is not taken for growth.
 func (m *Machine) SetCharged(bytes int64) { m.charged = bytes }
 
-// Audit has an Audit step taken between two cuts, and tells then its result. One may be asked for at a time.
+// Audit has an Audit step taken while both lanes are free, and tells then its result. One may be asked for at a time.
 func (m *Machine) Audit(then func(Result)) { m.audit = then }
 
 func (m *Machine) beginAudit() {
@@ -177,22 +191,21 @@ func (m *Machine) beginAudit() {
 // Stop says that the instance ends. The machine then only winds down what has begun. Whatever has not begun gets no answer.
 func (m *Machine) Stop(cause error) { m.stopped = cause }
 
-// Over reports whether a machine that was stopped has wound down. A Promote may still be under way.
+// Over reports whether a machine that was stopped has wound down. The Upload of a provisional cut may still be under way.
 func (m *Machine) Over() bool {
-	p := m.promotion.state
-	return m.stopped != nil && !m.busy && len(m.ready) == 0 && m.cut.state == Idle && p != Swapping && p != Answered
+	return m.stopped != nil && !m.busy && len(m.ready) == 0 && m.cut.state == Idle && m.commit.state <= Uploading
 }
 
 // faultTime is about what the first write to a page after a cut costs the actor.
 const faultTime = 1500 * time.Nanosecond
 
-// describe returns the outcome of a cut or a promotion as the scheduler hears it.
+// describe returns the outcome of a cut or a commit as the scheduler hears it.
 func (m *Machine) describe(o Outcome) sched.Outcome {
 	backlog, ahead := m.Instance.Backlog()
 	return sched.Outcome{
 		Committed: o.Generation > 0, Provisional: o.Spooled, Failed: o.Err != nil,
 		Stored: o.Stats.StoredBytes, Grown: o.Stats.GrownBytes, Pause: o.Pause,
 		Faults: time.Duration(o.Stats.ChangedBytes/page.Size) * faultTime,
-		Ahead:  ahead, Backlog: backlog,
+		Ahead:  ahead, Backlog: backlog.StoredBytes - backlog.GrownBytes, Growth: backlog.GrownBytes,
 	}
 }

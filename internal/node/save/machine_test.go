@@ -30,31 +30,29 @@ func TestOneCutAnswersAllRequestsButASecondLabel(t *testing.T) {
 
 func TestARequestIsAnsweredByNoCutFromBeforeIt(t *testing.T) {
 	r := newRig(t)
-	r.beginPromotion()
+	r.beginCommit()
 	answers := r.request("")
 	r.expect("")
-	r.finish(Promote)
-	r.expect("offer-early swap")
-	r.finish(Swap)
-	r.expect("book " + direct)
+	r.finish(Upload)
+	r.expect("swap book " + direct)
 	if len(*answers) != 1 || (*answers)[0].Generation != 2 {
 		t.Errorf("the answers are %v", *answers)
 	}
 }
 
-func TestARequestAheadOfTheStoreLetsFurtherCutsReachTheFollower(t *testing.T) {
+func TestALargeCutReachesTheFollowerFirstAndHoldsUpNoFurtherOne(t *testing.T) {
 	r := newRig(t)
-	r.spoolOne()
+	r.size, r.slow = mostLent+1, true
 	answers := r.request("a")
-	r.expect("capture spool settle promote")
+	r.expect("capture spool settle upload")
 	r.spoolOne()
-	r.finish(Promote)
-	r.expect("offer-early swap")
+	r.finish(Upload)
+	r.expect("swap")
 	if len(*answers) > 0 {
 		t.Fatalf("it is answered before its commit: %v", *answers)
 	}
 	r.finish(Swap)
-	r.expect("book respool")
+	r.expect("book")
 	if len(*answers) != 1 || (*answers)[0].Generation != 1 || r.last[Swap].Label != "a" {
 		t.Errorf("the answers are %v, after %+v", *answers, r.last[Swap])
 	}
@@ -62,24 +60,74 @@ func TestARequestAheadOfTheStoreLetsFurtherCutsReachTheFollower(t *testing.T) {
 
 func TestARequestOutlivesTheFailureOfTheSpool(t *testing.T) {
 	r := newRig(t)
-	r.spoolOne()
-	answers := r.request("")
-	r.expect("capture spool settle promote")
-	r.noSpool, r.results[Promote] = true, []Result{{Err: errFailed}}
-	r.finish(Promote)
-	r.expect("")
-	r.Granted(sched.Job{})
+	r.size, r.results[Spool] = mostLent+1, []Result{{Err: errFailed}}
+	unwritable := r.request("")
+	r.expect("capture spool upload swap book settle")
+
+	unreadable := r.request("")
+	r.expect("capture spool settle upload")
+	r.results[Upload] = []Result{{Err: &snapshot.LostError{Spooled: true}}}
+	r.finish(Upload)
 	r.expect(direct)
-	if len(*answers) != 1 || (*answers)[0].Err != nil {
-		t.Errorf("the answers are %v", *answers)
+	if len(*unwritable) != 1 || (*unwritable)[0].Generation != 1 || len(*unreadable) != 1 || (*unreadable)[0].Generation != 2 {
+		t.Errorf("the answers are %v and %v", *unwritable, *unreadable)
 	}
 }
 
-func TestOnlyProvisionalCutsAreTakenWhileAPromotionsSwapWaits(t *testing.T) {
+func TestACutThatTheStoreDoesNotTakeGoesToTheFollower(t *testing.T) {
+	for _, failing := range []StepKind{Upload, Book} {
+		r := newRig(t)
+		r.results[failing] = []Result{{Err: errFailed}}
+		answers := r.request("")
+		r.expect(map[StepKind]string{Upload: "capture upload", Book: "capture upload swap book"}[failing] + " spool settle upload")
+		r.spoolOne()
+		r.results[Upload] = []Result{{Err: errFailed}}
+		if r.finish(Upload); len(*answers) != 1 || !errors.Is((*answers)[0].Err, errFailed) {
+			t.Errorf("the answers are %v", *answers)
+		}
+	}
+}
+
+func TestALentCutIsSpooledWhenItsSwapIsOverdue(t *testing.T) {
 	r := newRig(t)
-	r.beginPromotion()
-	r.finish(Promote)
-	r.expect("offer-early swap")
+	r.slow = true
+	answers := r.request("")
+	r.expect("capture upload swap")
+	_, again := r.Next(r.now)
+	if again != r.now.Add(Patience) || r.last[Upload].Deadline != again {
+		t.Fatalf("it wants to be called again after %v, and has sent %+v", again.Sub(r.now), r.last[Upload])
+	}
+	r.now = again
+	r.expect("spool settle")
+	if r.last[Spool].Upload != r.last[Swap].Upload || len(*answers) > 0 {
+		t.Fatalf("it has spooled %+v, and answered %v", r.last[Spool], *answers)
+	}
+	r.spoolOne()
+	r.finish(Swap)
+	r.expect("book")
+	if len(*answers) != 1 || (*answers)[0].Generation != 1 || r.last[Book].Lent {
+		t.Errorf("the answers are %v, after %+v", *answers, r.last[Book])
+	}
+}
+
+func TestALentCutThatCannotBeSpooledWaitsForItsSwap(t *testing.T) {
+	r := newRig(t)
+	r.slow, r.results[Spool] = true, []Result{{Err: errFailed}}
+	r.request("")
+	r.expect("capture upload swap")
+	r.now = r.now.Add(Patience)
+	r.expect("spool")
+	r.finish(Swap)
+	r.expect("book settle")
+}
+
+func TestOnlyProvisionalCutsAreTakenWhileASwapWaits(t *testing.T) {
+	r := newRig(t)
+	r.size, r.slow = mostLent+1, true
+	r.request("")
+	r.expect("capture spool settle upload")
+	r.finish(Upload)
+	r.expect("swap")
 	r.Granted(sched.Job{Provisional: true})
 	_, again := r.Next(r.now)
 	r.expect("")
@@ -88,14 +136,12 @@ func TestOnlyProvisionalCutsAreTakenWhileAPromotionsSwapWaits(t *testing.T) {
 	}
 	r.now = again
 	r.expect("examine capture spool settle")
-	if r.last[Spool].Upload != r.last[Swap].Upload {
-		t.Error("the cut is not offered on the base that is being committed")
-	}
 	r.noSpool = true
 	r.Granted(sched.Job{Provisional: true})
 	r.expect("examine capture settle")
 	r.Granted(sched.Job{})
 	r.expect("")
+	r.slow = false
 	r.finish(Swap)
 	r.expect("book examine " + direct)
 }
@@ -103,9 +149,11 @@ func TestOnlyProvisionalCutsAreTakenWhileAPromotionsSwapWaits(t *testing.T) {
 func TestAnUntriedCutReachesOnlyTheFollower(t *testing.T) {
 	r := newRig(t)
 	untried := Result{Cut: Cut{At: r.now}, Mistrial: errFailed}
-	r.results[Capture] = []Result{untried, untried}
+	r.results[Capture] = []Result{untried, untried, untried}
 	r.spoolOne()
-	r.Granted(sched.Job{Kind: sched.Promote})
+	r.Granted(sched.Job{})
+	r.expect("examine capture spool settle")
+	r.Granted(sched.Job{Kind: sched.Commit})
 	r.expect("")
 	answers := r.request("")
 	r.expect("capture settle")
@@ -129,7 +177,7 @@ func TestACutIsTakenAgainWhileTheStoreHasLostPages(t *testing.T) {
 
 func TestOnlyALastingFailureEvictsTheStage(t *testing.T) {
 	r := newRig(t)
-	r.results[Upload] = []Result{{Err: errFailed}, {Err: errFailed}}
+	r.noSpool, r.results[Upload] = true, []Result{{Err: errFailed}, {Err: errFailed}}
 	for _, steps := range []string{"capture upload settle", "capture upload settle evict", direct} {
 		r.Granted(sched.Job{})
 		r.expect("examine " + steps)
@@ -164,9 +212,9 @@ func TestALastCutIsCommittedOnlyByItsHandover(t *testing.T) {
 	}
 }
 
-func TestADepartureCanGiveUpOnAPromotionsUpload(t *testing.T) {
+func TestADepartureCanGiveUpOnAnUpload(t *testing.T) {
 	r := newRig(t)
-	r.beginPromotion()
+	r.beginCommit()
 	r.Depart(func() {})
 	r.expect("")
 	var outcome Outcome
@@ -174,10 +222,8 @@ func TestADepartureCanGiveUpOnAPromotionsUpload(t *testing.T) {
 	r.Submit(round)
 	r.expect("")
 	r.Cancel(round, errFailed)
-	r.finish(Promote)
-	r.expect("")
-	r.Return()
-	r.expect("offer-early swap")
+	r.finish(Upload)
+	r.expect("swap book")
 	if !errors.Is(outcome.Err, errFailed) {
 		t.Errorf("the round ends with %v", outcome.Err)
 	}
@@ -186,12 +232,12 @@ func TestADepartureCanGiveUpOnAPromotionsUpload(t *testing.T) {
 func TestAGrantThatAMoveHasOvertakenIsNotTaken(t *testing.T) {
 	r := newRig(t)
 	r.spoolOne()
-	r.told = nil
-	r.Stream(&Job{Purpose: Round})
+	r.told, r.size = nil, mostLent+1
+	r.Submit(&Job{Purpose: Round})
 	r.Granted(sched.Job{Provisional: true})
-	r.Granted(sched.Job{Kind: sched.Promote})
-	r.expect("capture spool settle promote")
-	if want := []string{"hurry", "promoted", "end"}; !slices.Equal(r.told, want) {
+	r.Granted(sched.Job{Kind: sched.Commit})
+	r.expect("capture spool settle upload")
+	if want := []string{"hurry", "committed", "end"}; !slices.Equal(r.told, want) {
 		t.Errorf("the scheduler has heard %v, want %v", r.told, want)
 	}
 }
@@ -206,7 +252,9 @@ func TestAStoppedMachineEndsWhatHasBegun(t *testing.T) {
 	}
 
 	r = newRig(t)
-	r.Inherit(r.now, Cut{}, "a", &snapshot.Upload{Generation: 1})
+	r.slow = true
+	r.beginCommit()
+	r.finish(Upload)
 	r.expect("swap")
 	r.Stop(errFailed)
 	r.request("")
@@ -216,7 +264,7 @@ func TestAStoppedMachineEndsWhatHasBegun(t *testing.T) {
 	}
 	r.finish(Swap)
 	r.expect("book")
-	if !r.Over() || !r.last[Book].Cut.Inherited {
-		t.Errorf("it is over: %v, after %+v", r.Over(), r.last[Book])
+	if !r.Over() {
+		t.Error("it is not over after its swap")
 	}
 }

@@ -1,9 +1,6 @@
 package save
 
-import (
-	"errors"
-	"slices"
-)
+import "slices"
 
 // A Request wants a cut that has not begun yet.
 type Request struct {
@@ -42,16 +39,4 @@ func (m *Machine) takeRequests() (label string, taken []*Request) {
 		m.Scheduler().Ask()
 	}
 	return label, taken
-}
-
-// answer gives requests the outcome of their checkpoint. After a failure of the spool they wait for one that goes straight to the store.
-func (m *Machine) answer(requests []*Request, o Outcome) {
-	if errors.Is(o.Err, ErrNotAhead) {
-		m.requests = append(requests, m.requests...)
-		m.Scheduler().Ask()
-		return
-	}
-	for _, r := range requests {
-		r.Then(o)
-	}
 }

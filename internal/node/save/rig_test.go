@@ -21,9 +21,12 @@ type rig struct {
 	background, last map[StepKind]*Step
 	generation       uint64
 
-	// spooled counts the cuts in the spool, promoted those that the last promotion took, and stored those that are committed.
-	spooled, promoted, stored int
-	noSpool, hurried          bool
+	// spooled counts the cuts in the spool, taken those that the last upload took, and stored those that are committed.
+	spooled, taken, stored int
+	// size is that of each cut, and slow has swaps wait for [rig.finish].
+	size             uint64
+	slow             bool
+	noSpool, hurried bool
 	// told has the scheduler's calls that begin or end something.
 	told []string
 }
@@ -39,11 +42,11 @@ func (r *rig) expect(kinds string) {
 	r.t.Helper()
 	var taken []string
 	for s, _ := r.Next(r.now); s != nil; s, _ = r.Next(r.now) {
-		taken, r.last[s.Kind] = append(taken, strings.ReplaceAll(string(s.Kind), " ", "-")), s
-		if s.Kind == Promote {
-			r.promoted = r.spooled
+		taken, r.last[s.Kind] = append(taken, string(s.Kind)), s
+		if s.Kind == Upload {
+			r.taken = r.spooled
 		}
-		if s.Background {
+		if s.Background && (s.Kind != Swap || r.slow) {
 			r.background[s.Kind] = s
 		} else {
 			r.Done(r.now, s, r.carryOut(s))
@@ -65,16 +68,16 @@ func (r *rig) carryOut(s *Step) (result Result) {
 	}
 	switch s.Kind {
 	case Capture:
-		result.Cut.At = r.now
+		result.Cut.At, result.Size = r.now, r.size
 	case Spool:
 		r.spooled++
-	case Upload, Promote:
+		if s.Upload != nil {
+			r.taken = r.spooled
+		}
+	case Upload:
 		result.Upload = &snapshot.Upload{Generation: r.generation + 1}
 	case Book:
-		r.generation, r.stored = s.Upload.Generation, r.spooled
-		if s.Job == nil {
-			r.stored = r.promoted
-		}
+		r.generation, r.stored = s.Upload.Generation, r.taken
 	case Settle:
 		result.Err = s.Err
 	}
@@ -95,36 +98,34 @@ func (r *rig) spoolOne() {
 	r.expect("examine capture spool settle")
 }
 
-// beginPromotion leaves the machine Storing.
-func (r *rig) beginPromotion() {
+// beginCommit leaves the machine Uploading a provisional cut.
+func (r *rig) beginCommit() {
 	r.t.Helper()
 	r.spoolOne()
-	r.Granted(sched.Job{Kind: sched.Promote})
-	r.expect("promote")
+	r.Granted(sched.Job{Kind: sched.Commit})
+	r.expect("upload")
 }
 
 type rigInstance struct{ *rig }
 
-func (r rigInstance) Backlog() (uint64, bool) { return 0, r.spooled > r.stored }
-func (r rigInstance) MaySpool() bool          { return !r.noSpool }
-func (r rigInstance) MayRunAhead() bool       { return !r.noSpool }
-func (r rigInstance) Hurried() bool           { return r.hurried }
-func (rigInstance) Charged() int64            { return 0 }
-func (rigInstance) Deserted() bool            { return true }
-func (rigInstance) Wasteful() bool            { return false }
-func (rigInstance) CheckLabel(string) error   { return nil }
-func (rigInstance) SpoolEvicted()             {}
+func (r rigInstance) Backlog() (snapshot.Stats, bool) { return snapshot.Stats{}, r.spooled > r.stored }
+func (r rigInstance) MaySpool() bool                  { return !r.noSpool }
+func (r rigInstance) Hurried() bool                   { return r.hurried }
+func (rigInstance) Charged() int64                    { return 0 }
+func (rigInstance) Deserted() bool                    { return true }
+func (rigInstance) Wasteful() bool                    { return false }
+func (rigInstance) CheckLabel(string) error           { return nil }
+func (rigInstance) SpoolEvicted()                     {}
 
 type rigScheduler struct{ *rig }
 
 func (r rigScheduler) tell(call string) { r.told = append(r.told, call) }
 
-func (r rigScheduler) Begin(uint64) bool      { r.tell("begin"); return true }
-func (r rigScheduler) Ask()                   { r.tell("ask") }
-func (r rigScheduler) Hurry()                 { r.tell("hurry") }
-func (r rigScheduler) End(sched.Outcome)      { r.tell("end") }
-func (r rigScheduler) Inherit()               { r.tell("inherit") }
-func (r rigScheduler) Promoted(sched.Outcome) { r.tell("promoted") }
-func (rigScheduler) MayWait() bool            { return true }
-func (rigScheduler) Followed(bool)            {}
-func (rigScheduler) Want(sched.Kind)          {}
+func (r rigScheduler) Begin(uint64) bool       { r.tell("begin"); return true }
+func (r rigScheduler) Ask()                    { r.tell("ask") }
+func (r rigScheduler) Hurry()                  { r.tell("hurry") }
+func (r rigScheduler) End(sched.Outcome)       { r.tell("end") }
+func (r rigScheduler) Committed(sched.Outcome) { r.tell("committed") }
+func (rigScheduler) MayWait() bool             { return true }
+func (rigScheduler) Followed(bool)             {}
+func (rigScheduler) Want(sched.Kind)           {}

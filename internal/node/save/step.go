@@ -1,6 +1,8 @@
 package save
 
 import (
+	"time"
+
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -15,26 +17,20 @@ const (
 	// Capture takes the cut, and tries its restore if its shape is new. Settle must follow, after an error too.
 	Capture StepKind = "capture"
 	// Spool makes the cut the newest provisional one, and begins to send it to the follower.
-	// Upload, if not nil, is being committed meanwhile, so the follower needs the cut on both bases.
+	// Upload, if not nil, has that cut already, and its Swap is under way.
 	Spool StepKind = "spool"
-	// Upload makes everything durable that the cut refers to.
-	Upload StepKind = "upload"
 	// Settle ends the cut. Unless Err is nil, its changes stay dirty for the next one. Settle returns the error that the job ends with.
 	Settle StepKind = "settle"
 )
 
-// Steps on a commit. Job is nil for that of a promotion.
+// Steps on the commit of Cut. Job is nil for a routine commit of a provisional cut.
 const (
-	// Promote uploads the newest provisional cut. Job, if not nil, waits for its commit.
-	Promote StepKind = "promote"
-	// OfferEarly gives the follower the newest cut as it will be after the commit of Upload.
-	OfferEarly StepKind = "offer early"
+	// Upload makes everything durable that the stream's newest cut refers to. It fails at its Deadline, unless that is zero.
+	Upload StepKind = "upload"
 	// Swap makes Upload the actor's newest generation. It waits out an outage of the store. Book must follow.
 	Swap StepKind = "swap"
 	// Book returns the result of the Swap. Only then may anyone count on Cut.
 	Book StepKind = "book"
-	// Respool sends the follower the newest provisional Cut again, on the base that has just been committed.
-	Respool StepKind = "respool"
 )
 
 // Steps between cuts.
@@ -54,6 +50,11 @@ type Step struct {
 	Cut        Cut
 	Upload     *snapshot.Upload
 	Label      string
+	// Lent says that the cut of a commit's step is captured and not spooled.
+	Lent     bool
+	Deadline time.Time
+	// MayPassUntried says that a Capture should not wait long for the store to try a restore.
+	MayPassUntried bool
 
 	// An Examine finds Ticking only if MayWait is set, and TooLarge only if Limit is not 0.
 	MayWait bool
@@ -76,7 +77,7 @@ type Finding int
 const (
 	// Changed says that a cut is worth taking.
 	Changed Finding = iota
-	// Unchanged says that the last commit still holds all of the actor.
+	// Unchanged says that the last cut still holds all of the actor.
 	Unchanged
 	// Ticking says that the actor has done nothing that is worth a cut before its interval ends.
 	Ticking
@@ -90,7 +91,9 @@ type Result struct {
 	// Cut is what a Capture has taken, and Mistrial why its restore could not be tried, or nil.
 	Cut      Cut
 	Mistrial error
-	// Upload is what an Upload or a Promote has stored, and Kept the generation that the former would be.
+	// Size is about the bytes that this cut's own changes would store.
+	Size uint64
+	// Upload is what an Upload has stored, and Kept the generation that it would be.
 	Upload *snapshot.Upload
 	Kept   heads.Kept
 	// Stats is what a Spool has written.

@@ -12,8 +12,8 @@ type Terms struct {
 	Phase float64
 	// Unsaved is for how long it has been running since its last commit when it joins.
 	Unsaved time.Duration
-	// Ahead says that an earlier worker has left it ahead of the store, and that it may stay so.
-	Ahead bool
+	// Followed is as in [Plan.Followed]. Ahead says that an earlier worker has left it cuts that the store lacks.
+	Followed, Ahead bool
 }
 
 // A Kind is a sort of job.
@@ -25,8 +25,8 @@ const (
 	Load                // fetching the rest of a restored volume
 	Compact             // emptying packs that are mostly dead
 	kinds
-	// Promote is the storing of a provisional cut. An actor runs one at a time.
-	Promote = kinds
+	// Commit is that of an actor's newest provisional cut. An actor runs one at a time.
+	Commit = kinds
 )
 
 // A Job is work that has been admitted.
@@ -35,18 +35,18 @@ type Job struct {
 	Kind  Kind
 	// Limit, if not 0, admits a cut only if it would store fewer bytes than that.
 	Limit uint64
-	// Provisional says that a cut is for the follower.
+	// Provisional says that no commit follows a cut at once.
 	Provisional bool
 }
 
 // An Outcome is how a cut ended. The zero value is one that was called off.
 type Outcome struct {
 	Committed, Failed bool
-	// Provisional says that it was taken for the follower, and Promoted that somebody waits for its promotion, which has begun.
-	Provisional, Promoted bool
-	// Ahead says that a provisional cut is the actor's newest, and Backlog what it would cost to promote.
-	Ahead   bool
-	Backlog uint64
+	// Provisional says that it has gone to the spool, and Committing that its commit has begun. [Plan.Committed] must then follow.
+	Provisional, Committing bool
+	// Ahead says that the store lacks the actor's newest cut. Its commit would store Backlog bytes in place of others, and Growth more.
+	Ahead           bool
+	Backlog, Growth uint64
 	// Unchanged says that no cut was needed, as the last one still holds.
 	Unchanged bool
 	// Ticking says that the cut was put off, as [Plan.MayWait] allowed.
@@ -77,7 +77,7 @@ const (
 type Actor struct {
 	Terms
 	account
-	lead
+	stream
 	// Grant is for the plan's driver.
 	Grant func(Job)
 
@@ -100,9 +100,10 @@ type Actor struct {
 	resting bool
 	// ready is since when nothing of its own has kept the cut back, or zero.
 	ready time.Time
-	// After a failure, no routine cut begins before retry.
-	retry   time.Time
-	backoff time.Duration
+	// backoff follows a cut's failure.
+	backoff backoff
+	// costly says that the store's commits are too dear to be made sooner than the interval asks.
+	costly bool
 
 	// size is the bytes expected of the present or next cut, of which it has sent and paid so many.
 	size, sent uint64
@@ -117,25 +118,51 @@ type Actor struct {
 	wants [kinds]time.Time
 }
 
+// A backoff puts off what has failed. The zero value puts off nothing.
+type backoff struct {
+	wait  time.Duration
+	until time.Time
+}
+
+func (b *backoff) fail(now time.Time, most time.Duration) {
+	b.wait = min(max(2*b.wait, aim), max(most, aim))
+	b.until = now.Add(b.wait)
+}
+
+func (b backoff) waits() bool { return b.wait > 0 }
+
+// sooner reports whether the actor is cut more often than its interval asks.
+func (a *Actor) sooner() bool { return a.Sooner && (a.followed || !a.costly) }
+
 // period returns the time between the actor's cuts, given the least that the node can afford.
 func (a *Actor) period(affordable time.Duration) time.Duration {
 	age := a.Interval
-	if a.Sooner {
-		age = min(age, max(aim, affordable, pauseShare*(a.pause+min(a.faults[0], a.faults[1])), storeShare*a.storing))
+	if a.sooner() {
+		least := max(aim, affordable, pauseShare*(a.pause+min(a.faults[0], a.faults[1])))
+		if !a.followed { // Otherwise a slow store spaces only the commits.
+			least = max(least, storeShare*a.storing)
+		}
+		age = min(age, least)
 	}
-	return age - min(a.latency, age/8)
+	return a.within(age)
 }
 
-// due returns when the next cut should begin, or zero if never.
+// within returns the time between commits that keeps the last one within an age.
+func (a *Actor) within(age time.Duration) time.Duration { return age - min(a.latency, age/8) }
+
+// noteStoring takes the time that the store has needed for a small commit.
+func (a *Actor) noteStoring(took time.Duration) {
+	a.storing = smooth(a.storing, min(took, a.Interval/storeShare))
+}
+
+// due returns when the next routine cut should begin, or zero if never.
 func (a *Actor) due(affordable time.Duration) time.Time {
 	period := a.period(affordable)
 	switch {
-	case a.asked:
-		return a.began
 	case a.Interval == 0:
 		return time.Time{}
-	case a.backoff > 0:
-		return a.retry
+	case a.backoff.waits():
+		return a.backoff.until
 	case a.first:
 		period -= time.Duration(0.8 * a.Phase * float64(period))
 	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.

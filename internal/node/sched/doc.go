@@ -22,8 +22,16 @@ const (
 	stormPatience, stormWake = 15 * time.Second, 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
-	// followerAim is the time between an actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.
+	// An actor is hot if its cuts rewrite over hotPace stored bytes a second.
+	hotPace = 6e6
+	// followerAim is the time between a hot actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.
 	followerAim, followerRate = 3 * time.Second, 400e6
+	// A cut waits commitGrace at most to be committed at once, which spares it the spool.
+	commitGrace = 300 * time.Millisecond
+	// A follower that has lagged counts as lagging for lagMemory, if it is sent nothing more.
+	lagMemory = 10 * time.Second
+	// No rate puts off the commit of over mostBacklog bytes, which a takeover would have to upload.
+	mostBacklog = 3 << 30
 	// Shrink is by how much pages are expected to be smaller once stored.
 	Shrink = 2
 

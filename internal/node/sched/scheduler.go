@@ -50,6 +50,13 @@ func (s *Scheduler) Restoring() (done func()) {
 // SetRates is [Plan.SetRates].
 func (s *Scheduler) SetRates(r Rates) { s.update(func(time.Time) { s.plan.SetRates(r) }) }
 
+// Rates returns those of the plan.
+func (s *Scheduler) Rates() Rates {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.plan.rates
+}
+
 // Storm is [Plan.Storm].
 func (s *Scheduler) Storm(until time.Time) { s.update(func(time.Time) { s.plan.Storm(until) }) }
 
@@ -96,9 +103,6 @@ func (c *Client) MayWait() bool {
 	return c.s.plan.MayWait(c.a)
 }
 
-// Inherit is [Plan.Inherit].
-func (c *Client) Inherit() { c.s.update(func(time.Time) { c.s.plan.Inherit(c.a) }) }
-
 // Hurry is [Plan.Hurry].
 func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, c.a) }) }
 
@@ -128,13 +132,25 @@ func (c *Client) Followed(followed bool) {
 	c.s.update(func(time.Time) { c.s.plan.Followed(c.a, followed) })
 }
 
-// Delivering counts one for [Plan.Delivering], until done is called.
-func (c *Client) Delivering() (done func()) {
-	c.s.update(func(time.Time) { c.s.plan.Delivering(c.a, 1) })
-	return func() { c.s.update(func(time.Time) { c.s.plan.Delivering(c.a, -1) }) }
+// Replaced is [Plan.Replaced].
+func (c *Client) Replaced() { c.s.update(func(now time.Time) { c.s.plan.Replaced(now, c.a) }) }
+
+// Delivering is [Plan.Delivering], and its result [Plan.Delivered].
+func (c *Client) Delivering() (done func(failed bool)) {
+	c.s.mu.Lock()
+	defer c.s.mu.Unlock()
+	c.s.plan.Delivering(time.Now(), c.a)
+	return func(failed bool) { c.s.update(func(now time.Time) { c.s.plan.Delivered(now, c.a, failed) }) }
 }
 
-// Promoted is [Plan.Promoted].
-func (c *Client) Promoted(o Outcome) {
-	c.s.update(func(now time.Time) { c.s.plan.Promoted(now, c.a, o) })
+// Lags is [Actor.Lags].
+func (c *Client) Lags() bool {
+	c.s.mu.Lock()
+	defer c.s.mu.Unlock()
+	return c.a.Lags(time.Now())
+}
+
+// Committed is [Plan.Committed].
+func (c *Client) Committed(o Outcome) {
+	c.s.update(func(now time.Time) { c.s.plan.Committed(now, c.a, o) })
 }

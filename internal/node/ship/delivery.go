@@ -40,26 +40,13 @@ func (f *Feed) Begin(ctx context.Context, hostFiles []fileref.HostFile) *Deliver
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.newest.Stop()
-	f.newest = f.newDelivery(ctx, f.follower, hostFiles)
-	return f.newest
-}
-
-// BeginBeside returns a delivery that leaves that of the newest cut alone.
-func (f *Feed) BeginBeside(ctx context.Context, hostFiles []fileref.HostFile) *Delivery {
-	return f.newDelivery(ctx, f.to(), hostFiles)
-}
-
-func (f *Feed) newDelivery(ctx context.Context, to Follower, hostFiles []fileref.HostFile) *Delivery {
-	d := &Delivery{feed: f, to: to, hostFiles: hostFiles, turns: semaphore.NewWeighted(deliveryWidth)}
+	d := &Delivery{feed: f, to: f.follower, hostFiles: hostFiles, turns: semaphore.NewWeighted(deliveryWidth)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
-	if to == (Follower{}) {
+	if f.newest = d; d.to == (Follower{}) {
 		d.Stop()
 	}
 	return d
 }
-
-// Context ends once the delivery has been stopped, or has failed.
-func (d *Delivery) Context() context.Context { return d.ctx }
 
 // Stop gives up a delivery, which may be nil.
 func (d *Delivery) Stop() {
@@ -67,9 +54,6 @@ func (d *Delivery) Stop() {
 		d.cancel(nil)
 	}
 }
-
-// Fail gives up a delivery, whose offers then return err.
-func (d *Delivery) Fail(err error) { d.cancel(err) }
 
 // Add sends a pack of the spool, or the host file with that hash. It does not wait.
 func (d *Delivery) Add(key string) {
@@ -107,22 +91,24 @@ func (d *Delivery) sendHostFile(f fileref.HostFile) error {
 	return d.to.putHostFile(ctx, f.Hash, content, f.Size)
 }
 
-// Finish makes the offers of the cut of that instant in their order, and ends the delivery. All the cut's new packs must have been added.
-func (d *Delivery) Finish(at time.Time, offers ...*snapshot.Offer) {
+// Finish offers the cut of that instant, and ends the delivery. All the cut's new packs must have been added.
+// It returns why the follower has not taken the cut, unless the delivery has been stopped.
+func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) error {
 	defer d.Stop()
-	for _, o := range offers {
-		if err := d.Offer(o); errors.Is(err, context.Canceled) {
-			return
-		} else if err != nil {
-			slog.Info("a follower stays behind", "id", d.feed.id, "reason", err)
-			return
-		}
+	err := d.offer(o)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err == nil {
+		d.feed.noteTaken(d.to, o.Cut.Sequence, at)
 	}
-	d.feed.noteTaken(d.to, offers[0].Generation, at)
+	if failed := err != nil; d.feed.failing.Swap(failed) != failed && failed {
+		slog.Info("a follower stays behind", "id", d.feed.id, "reason", err)
+	}
+	return err
 }
 
-// Offer returns once the follower has taken a cut. It also sends what the follower lacks of earlier cuts, as a new follower does.
-func (d *Delivery) Offer(o *snapshot.Offer) error {
+// offer returns once the follower has taken a cut. It also sends what the follower lacks of earlier cuts, as a new follower does.
+func (d *Delivery) offer(o *snapshot.Offer) error {
 	o.HostFiles = d.feed.source.UnsavedHostFiles(d.hostFiles)
 	for range mostOffers {
 		d.packs.Wait()

@@ -8,11 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
-// copyPatience is how long a follower has to take a pack that is on its way to the store, which waits for that.
-const copyPatience = time.Second
+// copyPatience is how long a follower has to take a pack that is on its way to the store. That upload waits for it,
+// except for mostUnawaited bytes at a time, so that a slow follower delays no small commit.
+const copyPatience, mostUnawaited = time.Second, 8 << 20
 
 // A Source has what one instance's deliveries send. Goroutines may share it.
 type Source interface {
@@ -25,7 +28,9 @@ type Source interface {
 
 // Progress is what a feed knows of its followers.
 type Progress struct {
-	// At is the instant of the provisional cut that the follower was last known to have, or zero if a commit has come since.
+	// Address is that of the present follower, or empty.
+	Address string
+	// At is the instant of the provisional cut that the follower was last known to have, or zero if the store has that or a later one.
 	At time.Time
 	// Holder is the address of the last follower to have taken a whole provisional cut, until the store has caught up.
 	Holder string
@@ -37,23 +42,29 @@ type Progress struct {
 type Feed struct {
 	id     string
 	source Source
+	// failing says that the last delivery has failed.
+	failing   atomic.Bool
+	unawaited *semaphore.Weighted
 
 	mu       sync.Mutex // guards the rest
 	follower Follower
 	// newest is the delivery of the newest cut, or nil.
-	newest    *Delivery
-	progress  Progress
-	committed uint64
+	newest   *Delivery
+	progress Progress
+	// held is the sequence of the cut at progress.At, and committed that of the last commit.
+	held, committed uint64
 }
 
 // NewFeed returns a feed without a follower. id is the actor's, for logs.
-func NewFeed(id string, source Source) *Feed { return &Feed{id: id, source: source} }
+func NewFeed(id string, source Source) *Feed {
+	return &Feed{id: id, source: source, unawaited: semaphore.NewWeighted(mostUnawaited)}
+}
 
 // SetFollower replaces the follower, and returns the last one.
 func (f *Feed) SetFollower(to Follower) (old Follower) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	old, f.follower = f.follower, to
+	old, f.follower, f.progress.Address = f.follower, to, to.address
 	if old != to {
 		f.voidLocked()
 	}
@@ -85,30 +96,43 @@ func (f *Feed) Void() {
 
 func (f *Feed) voidLocked() {
 	f.newest.Stop()
-	f.progress.At = time.Time{}
+	f.progress.At, f.held = time.Time{}, 0
 }
 
-// Committed voids the cuts that build on the generation before. ahead says that the store still lacks a spooled cut.
-func (f *Feed) Committed(generation uint64, ahead bool) {
+// Committed says that the store has the cut with that sequence, and ahead that it still lacks a later one.
+func (f *Feed) Committed(sequence uint64, ahead bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.voidLocked()
-	f.committed = generation
+	f.committed = sequence
+	if f.held <= sequence {
+		f.progress.At, f.held = time.Time{}, 0
+	}
 	if !ahead {
+		f.newest.Stop()
 		f.progress.Holder = ""
 	}
 }
 
-// noteTaken records that a follower has the whole cut of that instant, which would be that generation.
-func (f *Feed) noteTaken(by Follower, generation uint64, at time.Time) {
+// StillHolds reports whether the follower has the cut with that sequence. If so, that cut counts as one of the given instant.
+func (f *Feed) StillHolds(sequence uint64, at time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if generation <= f.committed {
+	if f.held == sequence && at.After(f.progress.At) {
+		f.progress.At = at
+	}
+	return f.held == sequence
+}
+
+// noteTaken records that a follower has the whole cut with that sequence and instant.
+func (f *Feed) noteTaken(by Follower, sequence uint64, at time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if sequence <= f.committed {
 		return
 	}
 	f.progress.Holder = by.address
-	if by == f.follower && at.After(f.progress.At) {
-		f.progress.At = at
+	if by == f.follower && sequence > f.held {
+		f.progress.At, f.held = at, sequence
 	}
 }
 
@@ -128,9 +152,22 @@ func (f *Feed) putPack(ctx context.Context, patience time.Duration, to Follower,
 func (f *Feed) ToFollower() Beside {
 	var failed atomic.Bool
 	return func(ctx context.Context, key string, pack []byte) {
-		to := f.to()
-		if to != (Follower{}) && !failed.Load() && f.putPack(ctx, copyPatience, to, key, bytes.NewReader(pack), int64(len(pack))) != nil {
-			failed.Store(true)
+		to, size := f.to(), int64(len(pack))
+		send := func(ctx context.Context, pack []byte) {
+			if f.putPack(ctx, copyPatience, to, key, bytes.NewReader(pack), size) != nil {
+				failed.Store(true)
+			}
+		}
+		switch {
+		case to == (Follower{}) || failed.Load():
+		case f.unawaited.TryAcquire(size):
+			clone := bytes.Clone(pack)
+			go func() {
+				defer f.unawaited.Release(size)
+				send(context.WithoutCancel(ctx), clone)
+			}()
+		default:
+			send(ctx, pack)
 		}
 	}
 }

@@ -47,6 +47,12 @@ type provenPart struct {
 // PutHostFile stores a host's file under the hash of its content, unless it is there.
 // All actors share these files, and nothing collects them.
 func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (Content, error)) error {
+	return ps.PutHostFileLeaving(ctx, hash, 0, open)
+}
+
+// PutHostFileLeaving is PutHostFile, and fails with [blob.ErrFull] unless that leaves the store so many bytes.
+// A file that does not fit takes no room, unless others take the rest meanwhile.
+func (ps *Store) PutHostFileLeaving(ctx context.Context, hash string, leave int64, open func() (Content, error)) error {
 	if err := ps.FindHostFile(ctx, hash); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
@@ -63,7 +69,10 @@ func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (Cont
 		return err
 	})
 	if err == nil {
-		err = ps.putProven(ctx, prefix, content, parts)
+		err = ps.checkRoom(ctx, prefix, content, parts, leave)
+	}
+	if err == nil {
+		err = ps.putProven(ctx, prefix, content, parts, leave)
 	}
 	if err == nil {
 		err = ps.PutSealed(ctx, prefix+format.CountName, len(parts))
@@ -74,8 +83,42 @@ func (ps *Store) PutHostFile(ctx context.Context, hash string, open func() (Cont
 	return err
 }
 
+// checkRoom returns [blob.ErrFull] unless the parts that the store lacks fit. It compresses only as many as it takes to know.
+func (ps *Store) checkRoom(ctx context.Context, prefix string, content io.ReaderAt, parts []provenPart, leave int64) error {
+	excess := leave - ps.store.Free(ctx, 0)
+	for _, part := range parts {
+		excess += int64(part.size)
+	}
+	if excess <= 0 {
+		return nil
+	}
+	stored, err := ps.KeysUnder(ctx, prefix)
+	for i := 0; err == nil && excess > 0 && i < len(parts); i++ {
+		var data []byte
+		if key := fmt.Sprint(prefix, i); !slices.Contains(stored, key) {
+			data, err = ps.sealPart(ctx, key, content, i, parts[i])
+		}
+		excess -= int64(parts[i].size - len(data))
+	}
+	if err == nil && excess > 0 {
+		return fmt.Errorf("it needs %d bytes more, and %w", excess, blob.ErrFull)
+	}
+	return err
+}
+
+// sealPart reads part i again, and returns it as it is stored.
+func (ps *Store) sealPart(ctx context.Context, key string, content io.ReaderAt, i int, want provenPart) ([]byte, error) {
+	part := make([]byte, want.size)
+	if _, err := content.ReadAt(part, int64(i)*PartBytes); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if xxh3.Hash128(part) != want.sum { // Another maker's service would take it.
+		return nil, errors.New("the file changed while it was being saved")
+	}
+	return ps.sealRecord(ctx, key, part)
+}
+
 // putProven compresses several parts at a time, and stores each after the one that follows it in the file.
-func (ps *Store) putProven(ctx context.Context, prefix string, content io.ReaderAt, parts []provenPart) error {
+func (ps *Store) putProven(ctx context.Context, prefix string, content io.ReaderAt, parts []provenPart, leave int64) error {
 	group, putting := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
 	turn := make(chan struct{})
@@ -84,17 +127,11 @@ func (ps *Store) putProven(ctx context.Context, prefix string, content io.Reader
 		key, mine, next := fmt.Sprint(prefix, i), turn, make(chan struct{})
 		turn = next
 		group.Go(func() error {
-			part := make([]byte, parts[i].size)
-			if _, err := content.ReadAt(part, int64(i)*PartBytes); err != nil && !errors.Is(err, io.EOF) {
-				return err
-			} else if xxh3.Hash128(part) != parts[i].sum { // Another maker's service would take it.
-				return errors.New("the file changed while it was being saved")
-			}
-			data, err := ps.sealRecord(putting, key, part)
+			data, err := ps.sealPart(putting, key, content, i, parts[i])
 			if err = cmp.Or(err, chans.Await(putting, mine)); err != nil {
 				return err
 			}
-			if err = ps.PutPack(putting, key, data, blob.Condition{Proof: parts[i].proof}, func() {}); err == nil {
+			if err = ps.PutPack(putting, key, data, blob.Condition{Proof: parts[i].proof, Leave: leave}, func() {}); err == nil {
 				close(next)
 			}
 			return err

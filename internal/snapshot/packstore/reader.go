@@ -43,6 +43,15 @@ type Generation struct {
 // Open reads the state and index of the generation whose manifest is at ref.
 // The zero Ref opens generation 0, which is empty.
 func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) {
+	return ps.open(ctx, ref, true)
+}
+
+// OpenIndex is Open without the state.
+func (ps *Store) OpenIndex(ctx context.Context, ref format.Ref) (*Generation, error) {
+	return ps.open(ctx, ref, false)
+}
+
+func (ps *Store) open(ctx context.Context, ref format.Ref, withState bool) (*Generation, error) {
 	g := &Generation{packs: ps}
 	if ref == (format.Ref{}) {
 		return g, nil
@@ -52,7 +61,9 @@ func (ps *Store) Open(ctx context.Context, ref format.Ref) (*Generation, error) 
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return ps.readState(ctx, g) })
+	if withState {
+		group.Go(func() error { return ps.readState(ctx, g) })
+	}
 	g.Layers = make([]format.Layer, len(g.Manifest.Layers))
 	for i, ref := range g.Manifest.Layers {
 		group.Go(func() error {

@@ -1,7 +1,6 @@
 package packstore
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,12 +28,15 @@ type Spool struct {
 	mu sync.Mutex
 	// packs has a ref to the whole of each that this process has written or reopened.
 	packs map[string]format.Ref
-	// base has the checksum of what KeepBase has written, or is zero.
-	base format.Ref
+	// noted says that the note may exist, and copies has the files of [Spool.KeepCopy] that are known to.
+	noted  bool
+	copies map[string]bool
 }
 
 // NewSpool returns the spool in dir, which is made when it is first written to. Its parent must exist, and hold no other.
-func NewSpool(dir string) *Spool { return &Spool{dir: dir, packs: map[string]format.Ref{}} }
+func NewSpool(dir string) *Spool {
+	return &Spool{dir: dir, packs: map[string]format.Ref{}, noted: true, copies: map[string]bool{}}
+}
 
 // WithSpool returns a store that also reads the packs in s.
 func (ps *Store) WithSpool(s *Spool) *Store {
@@ -102,22 +104,22 @@ func (s *Spool) Retain(wanted func(key string) bool) {
 // notePath lies beside the directory, so that a spool which has been removed is not taken for one that held nothing.
 func (s *Spool) notePath() string { return filepath.Join(filepath.Dir(s.dir), "newest-cut") }
 
-// A Note tells the next worker of the newest cut. Version 5 writes and reads only the Ref.
+// A Note tells the next worker of the newest cut.
 type Note struct {
 	// Ref is the cut's manifest.
 	format.Ref
-	// Packs, Ran and Changed are those of its offer.
-	Packs   []format.Ref  `json:"packs"`
-	Ran     time.Duration `json:"ran"`
-	Changed uint64        `json:"changed"`
-	// Base has the checksum of what [Spool.KeepBase] had written by then.
-	Base format.Ref `json:"base"`
+	// The rest is as in its offer. Version 6 leaves out Sequence and Recovery.
+	Packs    []format.Ref  `json:"packs"`
+	Ran      time.Duration `json:"ran"`
+	Changed  uint64        `json:"changed"`
+	Sequence uint64        `json:"sequence"`
+	Recovery string        `json:"recovery,omitempty"`
 }
 
-// Note replaces the spool's note with n, whose Base it fills in.
+// Note replaces the spool's note.
 func (s *Spool) Note(n Note) error {
 	s.mu.Lock()
-	n.Base = s.base
+	s.noted = true
 	s.mu.Unlock()
 	if err := statefile.Save(s.notePath(), n); err != nil {
 		return fmt.Errorf("%w: %w", ErrSpool, err)
@@ -125,57 +127,16 @@ func (s *Spool) Note(n Note) error {
 	return nil
 }
 
-// Noted returns what Note was last given since Clear, or the zero value.
-func (s *Spool) Noted() (n Note, _ error) {
+// Reopen takes over the packs of the cut that an earlier worker has noted. The note is zero if there is none.
+func (s *Spool) Reopen() (n Note, _ error) {
 	data, err := os.ReadFile(s.notePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return n, nil
 	} else if err != nil {
 		return n, err
 	}
-	err = json.Unmarshal(data, &n)
-	return n, err
-}
-
-func (s *Spool) basePath() string { return filepath.Join(filepath.Dir(s.dir), "spool-base") }
-
-// KeepBase keeps a record of the generation that the spool's cuts build on, until DropBase.
-func (s *Spool) KeepBase(record any) error {
-	data, err := format.EncodeRecord(record)
-	if err == nil {
-		err = os.WriteFile(s.basePath(), data, 0o600)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrSpool, err)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.base = format.Ref{Length: uint64(len(data)), Sum: xxh3.Hash(data)}
-	return nil
-}
-
-// HasBase reports whether the spool has such a record.
-func (s *Spool) HasBase() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.base != format.Ref{}
-}
-
-// DropBase removes that record, also if it is an earlier worker's.
-func (s *Spool) DropBase() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.base = format.Ref{}
-	_ = os.Remove(s.basePath()) // A writer that resumes from an outdated one is fenced by its first swap.
-}
-
-// Reopen takes over the packs of the noted cut, and decodes what KeepBase was given for it into base.
-// It returns an [fs.ErrNotExist] if that has been dropped.
-func (s *Spool) Reopen(base any) (Note, error) {
-	n, noteErr := s.Noted()
-	data, err := os.ReadFile(s.basePath())
-	if err := cmp.Or(err, noteErr, n.Base.Verify(data)); err != nil {
-		return n, err
+	if err := json.Unmarshal(data, &n); err != nil {
+		return Note{}, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -185,29 +146,37 @@ func (s *Spool) Reopen(base any) (Note, error) {
 		}
 		s.packs[whole.Key] = whole
 	}
-	s.base = n.Base
-	return n, errors.Join(format.DecodeRecord(data, base), s.removeOthers(n.Packs))
+	s.removeOthers(n.Packs)
+	return n, nil
 }
 
-// removeOthers removes the packs of a cut or a promotion that an earlier worker has not finished.
-func (s *Spool) removeOthers(packs []format.Ref) error {
+// removeOthers removes the packs of a cut or a commit that an earlier worker has not finished.
+func (s *Spool) removeOthers(packs []format.Ref) {
 	wanted := map[string]bool{}
 	for _, whole := range packs {
 		wanted[cachePath(s.dir, whole.Key)] = true
 	}
-	entries, err := os.ReadDir(s.dir)
+	removeAllBut(s.dir, wanted)
+}
+
+// removeAllBut leaves what it cannot remove to go with the instance.
+func removeAllBut(dir string, wanted map[string]bool) {
+	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
-		if path := filepath.Join(s.dir, entry.Name()); !wanted[path] {
-			err = errors.Join(err, os.Remove(path))
+		if path := filepath.Join(dir, entry.Name()); !wanted[path] {
+			_ = os.Remove(path)
 		}
 	}
-	return err
 }
 
 // Clear empties the spool. The room comes back in the background, as gigabytes take long to free.
 func (s *Spool) Clear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.noted && len(s.packs) == 0 {
+		return
+	}
+	s.noted = false
 	clear(s.packs)
 	_ = os.Remove(s.notePath()) // One that stays names a cut that cannot be used, and is known by that.
 	if gone := s.dir + "." + format.NewID(); os.Rename(s.dir, gone) == nil {

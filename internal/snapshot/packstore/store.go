@@ -118,6 +118,9 @@ func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 	if ref.Length > format.MaxRecord {
 		return fmt.Errorf("%w: a record of %d bytes", format.ErrCorrupt, ref.Length)
 	}
+	if ps.spool != nil && ps.spool.ReadCopy(RecordName(ref), v) == nil {
+		return nil
+	}
 	stored := make([]byte, ref.Length)
 	if err := ps.readStored(ctx, ref, stored); err != nil {
 		return err

@@ -193,9 +193,7 @@ var Bugs = []Bug{
 		"internal/node/actor/parts.go", "follower.Bytes", "follower.Bytes; if follower.At.After(s.CutAt) { s.CutAt = follower.At }",
 	}}},
 	{"restart-forgets-spool", judge.Whole, history.Hot, times(3, "hot-owner-restarts"), []Edit{{
-		"internal/snapshot/provisional.go", "} else if note.Ref == (format.Ref{}) {", "} else if true {",
-	}, {
-		"internal/snapshot/resume.go", "&tip{baseline: newest,", "&tip{baseline: []*baseline{base, newest}[0],",
+		"internal/snapshot/resume.go", "if err == nil && note.Ref == (format.Ref{}) ||", "if true ||",
 	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/service/describe.go", "PageToken, !caller.IsTenant(ctx)", "PageToken, true",

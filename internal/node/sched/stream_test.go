@@ -26,6 +26,9 @@ type streamer struct {
 	// worst is the greatest age of its newest cut anywhere else, and streamed what its follower has been sent.
 	worst    time.Duration
 	streamed float64
+	// refuses has its follower take no cut. mostLacked is the most that a commit of a provisional cut has stored.
+	refuses    bool
+	mostLacked uint64
 }
 
 func (w *world) addStreamer(l load) *streamer {
@@ -34,14 +37,7 @@ func (w *world) addStreamer(l load) *streamer {
 	return s
 }
 
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func (s *streamer) noteAge() { s.worst = max(s.worst, s.now.Sub(latest(s.held, s.delivered))) }
+func (s *streamer) noteAge() { s.worst = max(s.worst, s.now.Sub(later(s.held, s.delivered))) }
 
 func (s *streamer) behind(o Outcome) Outcome {
 	if o.Ahead = s.spooled.After(s.held); o.Ahead {
@@ -50,34 +46,53 @@ func (s *streamer) behind(o Outcome) Outcome {
 	return o
 }
 
+// grant spools a large cut before its commit, as package save does.
 func (s *streamer) grant(job Job) {
 	s.noteAge()
+	size := s.load.after(s.now.Sub(later(s.held, s.spooled)))
 	switch {
-	case job.Kind == Promote:
-		at, size := s.spooled, s.behind(Outcome{}).Backlog
-		s.upload(int(size), func(int) Rank { return Large }, func(ok bool) {
-			if ok {
-				s.commit(at, nil, 0)
-			}
-			s.plan.Promoted(s.now, s.actor, s.behind(Outcome{Committed: ok, Failed: !ok, Stored: size}))
-			s.step()
-		})
-	case job.Provisional && s.plan.Begin(s.actor, 0):
-		at, size := s.now, s.load.after(s.now.Sub(latest(s.held, s.spooled)))
+	case job.Kind == Commit:
+		s.commitNewest()
+	case !job.Provisional && (!s.actor.followed || size <= 16<<20 || job.Limit > 0):
+		s.program.grant(job)
+	case s.plan.Begin(s.actor, 0):
+		at := s.now
 		s.world.after(s.cutTime+seconds(size/1e9), func() {
-			s.spooled, s.streamed = at, s.streamed+size
-			s.plan.Delivering(s.actor, 1)
-			s.world.after(seconds(size/s.followerRate), func() {
-				s.noteAge()
-				s.delivered = at
-				s.plan.Delivering(s.actor, -1)
-				s.step()
-			})
-			s.end(s.behind(Outcome{Provisional: true, Stored: uint64(size), Pause: s.cutTime}))
+			s.spooled, s.streamed, s.cuts = at, s.streamed+size, s.cuts+1
+			s.plan.Captured(s.now, s.actor, uint64(size))
+			s.deliver(at, size)
+			s.end(s.behind(Outcome{Provisional: true, Committing: !job.Provisional, Stored: uint64(size), Pause: s.cutTime}))
+			if !job.Provisional {
+				s.commitNewest()
+			}
 		})
 	default:
-		s.program.grant(job)
+		s.step()
 	}
+}
+
+func (s *streamer) deliver(at time.Time, size float64) {
+	s.plan.Delivering(s.now, s.actor)
+	failed := s.refuses
+	s.world.after(seconds(size/s.followerRate), func() {
+		if s.noteAge(); !failed {
+			s.delivered = later(s.delivered, at)
+		}
+		s.plan.Delivered(s.now, s.actor, failed)
+		s.step()
+	})
+}
+
+func (s *streamer) commitNewest() {
+	at, size := s.spooled, s.behind(Outcome{}).Backlog
+	s.mostLacked = max(s.mostLacked, size)
+	s.upload(int(size), func(int) Rank { return Large }, func(ok bool) {
+		if ok {
+			s.commit(at, nil, 0)
+		}
+		s.plan.Committed(s.now, s.actor, s.behind(Outcome{Committed: ok, Failed: !ok, Stored: size}))
+		s.step()
+	})
 }
 
 // follow gives them followers once they have been saved, and starts the measuring afresh once they have settled.
@@ -185,13 +200,13 @@ func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
 	s := w.addStreamer(fullSize())
 	w.follow(time.Minute, s)
 	held := s.held
-	s.actor.promoting = true
+	s.actor.commit = &commit{}
 	w.plan.Ask(s.actor)
 	w.run(30 * time.Second)
 	if s.noteAge(); s.worst > 5*time.Second || !s.held.Equal(held) {
 		t.Errorf("it was %v old, or was committed beside its promotion", s.worst)
 	}
-	w.plan.Promoted(w.now, s.actor, s.behind(Outcome{Failed: true}))
+	w.plan.Committed(w.now, s.actor, s.behind(Outcome{Failed: true}))
 	if w.run(30 * time.Second); s.held.Equal(held) {
 		t.Error("the request is never answered")
 	}
@@ -229,15 +244,16 @@ func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
 		p := NewPlan(now, Config{Processors: 4, Bandwidth: rate, Policy: EqualShares})
 		a := p.Join(now, automatic)
 		p.Followed(a, true)
+		p.End(now, a, Outcome{Committed: true})
 		p.End(now, a, Outcome{Provisional: true, Ahead: true, Stored: 50e6, Backlog: 50e6})
 		now, c.last.Provisional, c.last.Ahead = now.Add(followerAim), true, true
 		p.Step(now, Uplink{})
 		p.End(now, a, c.last)
 		jobs, _ := p.Step(now, Uplink{})
-		if got := slices.Contains(jobs, Job{Actor: a, Kind: Promote}); got != c.promoted {
+		if got := slices.Contains(jobs, Job{Actor: a, Kind: Commit}); got != c.promoted {
 			t.Errorf("%s: promoted is %v", name, got)
 		} else if got {
-			p.Promoted(now, a, Outcome{Committed: true, Stored: c.last.Backlog})
+			p.Committed(now, a, Outcome{Committed: true, Stored: c.last.Backlog})
 			if unpaid := float64(c.last.Backlog) - rate*followerAim.Seconds(); a.owed < unpaid || a.credit < 0 {
 				t.Errorf("%s: it owes %.0f bytes of %.0f, with a credit of %.0f", name, a.owed, unpaid, a.credit)
 			}
@@ -248,20 +264,94 @@ func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
 func TestAPromotionThatWasDeclinedWaitsForTheNextCut(t *testing.T) {
 	now := time.Unix(1000, 0)
 	p := NewPlan(now, Config{Bandwidth: 1e9, Processors: 1, Policy: EqualShares})
-	a := p.Join(now, Terms{Interval: time.Minute, Sooner: true, Ahead: true})
+	a := p.Join(now, Terms{Interval: time.Minute, Sooner: true, Followed: true, Ahead: true})
 	promotes := func() bool {
 		jobs, _ := p.Step(now, Uplink{})
-		return slices.ContainsFunc(jobs, func(job Job) bool { return job.Kind == Promote })
+		return slices.ContainsFunc(jobs, func(job Job) bool { return job.Kind == Commit })
 	}
-	p.Delivering(a, 1)
+	p.Delivering(now, a)
 	for cut := range 2 {
 		p.End(now, a, Outcome{Provisional: true, Ahead: true})
 		if !promotes() {
 			t.Fatalf("cut %d is not promoted", cut)
 		}
-		p.Promoted(now, a, Outcome{Ahead: true})
+		p.Committed(now, a, Outcome{Ahead: true})
 		if promotes() {
 			t.Fatalf("the promotion of cut %d is granted again at once", cut)
 		}
+	}
+}
+
+func cloudWorld() *world {
+	w := newWorld(1, reference(budgetRate))
+	w.plan.rates, w.latency = Rates{Commit: 30 * time.Second, HotCommit: 2 * time.Minute}, 40*time.Millisecond
+	return w
+}
+
+func TestOnACloudOnlyTheRatesDifferBetweenHotAndCalm(t *testing.T) {
+	const period = 10 * time.Minute
+	w := cloudWorld()
+	s := w.addStreamer(steady(2e6))
+	for _, c := range []struct {
+		load
+		follower, store time.Duration
+	}{{steady(2e6), time.Second, 30 * time.Second}, {fullSize(), 4 * time.Second, 2 * time.Minute}, {steady(2e6), time.Second, 30 * time.Second}} {
+		s.load = c.load
+		w.follow(3*time.Minute, s)
+		w.run(period)
+		if s.noteAge(); s.worst > c.follower || s.oldest() > c.store+c.store/20 || len(s.ages) > int(period/c.store)+1 {
+			t.Errorf("%s: it was %v old on its follower and %v in the store, after %d commits", c.Pace, s.worst, s.oldest(), len(s.ages))
+		}
+	}
+}
+
+func TestOnACloudAnActorWithoutASoundFollowerIsCommittedWithinItsInterval(t *testing.T) {
+	for name, fail := range map[string]func(*streamer){
+		"slow":     func(s *streamer) { s.followerRate = 1e4 },
+		"refusing": func(s *streamer) { s.refuses = true },
+		"gone":     func(s *streamer) { s.plan.Followed(s.actor, false) },
+	} {
+		w := cloudWorld()
+		s := w.addStreamer(steady(2e6))
+		w.follow(time.Minute, s)
+		fail(s)
+		w.run(5 * time.Second)
+		w.forget()
+		if w.run(time.Minute); s.oldest() > automatic.Interval+200*time.Millisecond || len(s.ages) > 15 || s.actor.Lags(w.now) != s.actor.followed {
+			t.Errorf("with a follower that is %s it was %v old, after %d commits; that lags: %v", name, s.oldest(), len(s.ages), s.actor.Lags(w.now))
+		}
+	}
+}
+
+func TestOnACloudAnIntervalAndARequestAreNotPutOff(t *testing.T) {
+	w := cloudWorld()
+	s, asking := w.addStreamer(steady(2e6)), w.addStreamer(steady(2e6))
+	s.actor.Terms = Terms{Interval: 2 * time.Second}
+	w.follow(time.Minute, s, asking)
+	asking.ask()
+	if w.run(10 * time.Second); s.oldest() > 2100*time.Millisecond || s.streamed > 0 || len(asking.ages) == 0 || asking.actor.asked {
+		t.Errorf("one was %v old and has streamed %.0f bytes, and the other has made %d commits", s.oldest(), s.streamed, len(asking.ages))
+	}
+}
+
+func TestALargeBacklogIsCommittedBeforeItsTime(t *testing.T) {
+	w := cloudWorld()
+	l := steady(80e6)
+	l.First = 20e9
+	s := w.addStreamer(l)
+	w.follow(time.Minute, s)
+	if w.run(10 * time.Minute); s.mostLacked == 0 || s.mostLacked > mostBacklog*5/4 {
+		t.Errorf("a takeover would have uploaded %d bytes", s.mostLacked)
+	}
+}
+
+func TestASlowStoreAgesOnlyTheCommitsOfAFollowedActor(t *testing.T) {
+	w := newWorld(1, reference(budgetRate))
+	s := w.addStreamer(steady(1e6))
+	w.follow(time.Minute, s)
+	w.latency = 600 * time.Millisecond
+	w.follow(time.Minute, s)
+	if w.run(time.Minute); s.worst > 1500*time.Millisecond || len(s.ages) > s.cuts*2/3 {
+		t.Errorf("it was %v old, after %d commits", s.worst, len(s.ages))
 	}
 }

@@ -1,0 +1,158 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/ship"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
+
+// This file has the steps that make a generation of the stream's newest cut.
+
+// beginUpload fixes that cut. The function that it returns makes everything durable that the cut refers to, except a pack that its swap can carry.
+func (in *saver) beginUpload(s *save.Step) func() save.Result {
+	from, writer := in.callerOf(s.Job), in.writer.Load()
+	ctx, beside := in.ctx, from.target
+	if beside == nil && (!s.Lent || in.feedsAll()) {
+		beside = in.feed.ToFollower()
+	}
+	var store func(context.Context) (*snapshot.Upload, error)
+	if s.Lent {
+		content := in.content(in.captured)
+		content.Name, content.Beside, content.Defer = s.Label, beside, from.last == nil && beside == nil
+		backlog, _ := writer.Backlog()
+		ctx = in.client().Captured(from.ctx, sizeOf(content.Changes)+backlog.StoredBytes)
+		store = func(ctx context.Context) (*snapshot.Upload, error) { return writer.Upload(ctx, content) }
+	} else {
+		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Hasty: s.Job != nil && s.Job.Purpose > save.Routine})
+	}
+	in.uploadBegan = time.Now()
+	in.uploading.Store(true)
+	return func() save.Result {
+		defer in.uploading.Store(false)
+		upload, err := in.upload(ctx, s, store)
+		if err != nil {
+			in.endIfFenced(err)
+			in.noteCommitFailure(s, err)
+			return save.Result{Err: err}
+		}
+		return save.Result{Upload: upload, Kept: upload.Kept()}
+	}
+}
+
+func (in *saver) upload(ctx context.Context, s *save.Step, store func(context.Context) (*snapshot.Upload, error)) (upload *snapshot.Upload, err error) {
+	if !s.Deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.Deadline)
+		defer cancel()
+	}
+	group, uploading := errgroup.WithContext(ctx)
+	group.Go(func() error { return in.saveHostFiles(uploading, s.Cut.HostFiles) })
+	group.Go(func() (err error) {
+		upload, err = store(uploading)
+		return err
+	})
+	if err = cmp.Or(group.Wait(), errors.Join(in.volume.Err(), in.checkKills())); err != nil {
+		return nil, err
+	}
+	if in.callerOf(s.Job).last != nil { // Once its commit has begun, the instance never runs again.
+		err = in.writer.Load().Vet(ctx, upload, in.storeAgain(s.Cut))
+	}
+	return upload, err
+}
+
+// feedsAll reports whether the follower is sent every pack that is stored, because the store is too dear for it to read.
+func (in *saver) feedsAll() bool { return in.feed.Followed() && in.host.scheduler.Rates().Commit > 0 }
+
+// besideCompaction is the writer's Beside.
+func (in *saver) besideCompaction() ship.Beside {
+	return func(ctx context.Context, key string, pack []byte) {
+		if in.feedsAll() {
+			in.feed.ToFollower()(ctx, key, pack)
+		}
+	}
+}
+
+func (in *saver) endIfFenced(err error) {
+	if errors.Is(err, heads.ErrFenced) {
+		in.cancel(err)
+	}
+}
+
+// noteCommitFailure leaves that of a lent cut to its Settle.
+func (in *saver) noteCommitFailure(s *save.Step, err error) {
+	if !s.Lent && in.ctx.Err() == nil {
+		in.updateStatus(func(*Status) { in.spool.failure = err.Error() })
+		in.noteFailure(err)
+	}
+}
+
+// storeAgain returns the [snapshot.CommitOptions.Again] of a cut.
+func (in *saver) storeAgain(c save.Cut) func(context.Context) error {
+	return func(ctx context.Context) error {
+		in.savedFiles.Clear()
+		return in.saveHostFiles(ctx, c.HostFiles)
+	}
+}
+
+// swap outlasts its caller's context, as a swap that is given up may still land.
+func (in *saver) swap(s *save.Step) {
+	ctx, writer := in.ctx, in.writer.Load()
+	if s.Batch {
+		writer.AwaitBatch(ctx, s.Upload.Stats, in.asked)
+	}
+	if last := in.callerOf(s.Job).last; last != nil {
+		ctx = last.committing
+	}
+	in.book = writer.Swap(ctx, s.Upload, snapshot.CommitOptions{Name: s.Label, Hold: in.held(), Handover: s.Handover, Accepts: s.Accepts, Again: in.storeAgain(s.Cut)})
+}
+
+// bookCommit ends a commit, and only then lets anyone count on its cut.
+func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
+	head, err := in.book()
+	in.book = nil
+	saved, last := s.Cut.Moment, in.callerOf(s.Job).last
+	if last != nil {
+		saved = lastMoment
+		if err != nil && errors.Is(context.Cause(last.committing), ErrCommitted) {
+			head, err = heads.Head{}, nil
+		}
+	}
+	if err != nil {
+		if !errors.Is(err, heads.ErrNotCommitted) {
+			in.cancel(err)
+		}
+		in.noteCommitFailure(s, err)
+		return heads.Head{}, err
+	}
+	upload, sequence := s.Upload, s.Upload.Kept().Cut.Sequence
+	in.spool.inherited.Store(false)
+	in.spool.withheld.Store(false)
+	in.watermark.commit(saved)
+	in.updateStatus(func(status *Status) {
+		in.spool.failure = ""
+		status.Generation, status.CutAt, status.LastError = upload.Generation, s.Cut.At, ""
+		status.Checkpoints++
+		status.StoredBytes += upload.StoredBytes
+	})
+	_, ahead := in.writer.Load().Backlog()
+	in.committedCut.Store(sequence)
+	in.feed.Committed(sequence, ahead)
+	in.noteCommit(upload.Generation, s.Cut.At)
+	if !s.Lent {
+		in.event("commit", "generation %d: paused %v, stored %d bytes of its provisional cuts in %v", upload.Generation, round(s.Cut.Pause), upload.StoredBytes, round(time.Since(in.uploadBegan)))
+		return head, nil
+	}
+	c := in.captured
+	in.noteKept(c, sequence, upload.ChangedBytes)
+	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
+		round(c.Pause), round(c.taken.Sub(c.began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(c.taken)))
+	return head, nil
+}
