@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long test-race test-kernels test-known lint setup
+.PHONY: build install dist demo test test-long test-race test-kernels test-seaweedfs test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -47,6 +47,13 @@ test-race: setup build
 test-kernels: build
 	$(ROOT) scripts/setup.sh kernels
 	$(ROOT) test/kernels/run.sh
+
+# It installs SeaweedFS from conda-forge, and so needs micromamba. Version 4.09 is unfit: two racing swaps can both win there.
+bin/seaweedfs/bin/weed:
+	micromamba create -y -q -p $(CURDIR)/bin/seaweedfs -c conda-forge 'seaweedfs>=4.18'
+
+test-seaweedfs: setup build bin/seaweedfs/bin/weed
+	$(TEST) -v ./test/e2e -run TestSeaweedFS -weed $(CURDIR)/bin/seaweedfs/bin/weed
 
 # Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build

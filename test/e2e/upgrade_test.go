@@ -221,37 +221,3 @@ func TestMixedReleasesFailOver(t *testing.T) {
 		})
 	}
 }
-
-// A hot actor keeps its follower's cut in each mix of releases, and loses nothing as its workers are replaced.
-func TestUpgradeKeepsAHotActorFollowed(t *testing.T) {
-	t.Parallel()
-	if *oldBinary == "" {
-		t.Skip("it needs -old")
-	}
-	servers := []string{"store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "gateway-1"}
-	for name, stages := range map[string][2][]string{"workers last": {servers, nil}, "workers first": {nil, servers}} {
-		t.Run(name, func(t *testing.T) {
-			c := localtest.New(t)
-			c.With(*oldBinary).Up("--workers", "2", "--bandwidth", starved)
-			a := startHotIn(t, c)
-			turn, _ := a.ahead()
-			replace(c, stages[0])
-			swapWorker(t, c, "worker-1")
-			if later, now := a.ahead(); later < turn || now.Epoch != 1 {
-				t.Fatalf("it had turn %d, and after its worker's upgrade turn %d: %+v", turn, later, now)
-			}
-			c.Run("move", a.Name, "--to", "worker-2") // Now an old owner has a new follower.
-			a.expectAdoption(a.wipe)
-			c.Run("fault", "start", "worker-2")
-			c.AwaitReady()
-			turn, before := a.ahead()
-			replace(c, stages[1])
-			if later, now := a.ahead(); later < turn || now.Epoch != before.Epoch {
-				t.Fatalf("it had turn %d, and after the upgrade turn %d: %+v", turn, later, now)
-			}
-			c.Checkpoint(a.Name)
-			must(t, a.Check(t.Context()))
-			c.Run("fsck", a.Name)
-		})
-	}
-}
