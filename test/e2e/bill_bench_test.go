@@ -40,7 +40,9 @@ func bill(b *testing.B, c *localtest.Cluster) map[string]float64 {
 		address := netip.AddrPortFrom(node.Service.Addr(), config.StorePeerPort)
 		web := http.Client{Transport: &http.Transport{
 			TLSClientConfig: id.ClientTLS(pki.Store), DisableKeepAlives: true,
-			DialContext: func(ctx context.Context, proto, _ string) (net.Conn, error) { return network.DialFrom(ctx, ns, proto, address) },
+			DialContext: func(ctx context.Context, proto, _ string) (net.Conn, error) {
+				return network.DialFrom(ctx, ns, proto, address)
+			},
 		}}
 		res, err := web.Get("https://" + address.String() + rpc.MetricsPath)
 		must(b, err)
@@ -78,7 +80,7 @@ func BenchmarkTheBillOfS3(b *testing.B) {
 		{"none", 0, workloads.Load{}},
 		{"4-idle", 4, workloads.Load{MemoryMiB: 64, FilesMiB: 64, SleepMs: 100}},
 		{"2-typical", 2, workloads.Load{MemoryMiB: 256, FilesMiB: 128, RateMiB: 5, SleepMs: 5}},
-		{"1-hot", 1, workloads.Load{MemoryMiB: 128, FilesMiB: 128, RateMiB: 40, SleepMs: 5, Dense: true}},
+		{"1-hot", 1, workloads.Load{MemoryMiB: 64, FilesMiB: 64, RateMiB: 24, SleepMs: 5, Dense: true}},
 	} {
 		b.Run(pace.name, func(b *testing.B) {
 			c := localtest.Start(b, "--as-s3", "--stet="+*oldBinary)
