@@ -396,11 +396,13 @@ func (in *fakeInstance) Thaw(_ context.Context, head heads.Head) error {
 	return in.Err()
 }
 
-func (in *fakeInstance) ThawUnheard(context.Context, heads.Head, heads.Kept) error { return in.Err() }
+func (in *fakeInstance) ThawUnheard(context.Context, heads.Head, heads.Kept, func()) error {
+	return in.Err()
+}
 
-func (in *fakeInstance) Hear(ctx context.Context, head heads.Head, connect func()) error {
+func (in *fakeInstance) Hear(head heads.Head, connect func()) error {
 	connect()
-	return in.Thaw(ctx, head)
+	return in.Thaw(context.Background(), head)
 }
 
 func (in *fakeInstance) End(cause error) {

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
@@ -85,6 +84,8 @@ type unheardActor struct {
 	// stream is the far end of a connection on which the program only reads.
 	stream net.Conn
 	before localtest.Actor
+	// quiet is how much the outside had heard when the instance began to act.
+	quiet int
 }
 
 // runUnheard takes the flags of 'stet up' and of 'stet run'. Last runs after the follower's last cut, with the far end of the program's idle connection.
@@ -154,36 +155,48 @@ func (a *unheardActor) dir(worker string) string {
 	return filepath.Dir(dirs[0])
 }
 
-func (a *unheardActor) cue(name, who string) {
+// cue gives the present instance those cues that it lacks.
+func (a *unheardActor) cue(who string, names ...string) {
 	a.t.Helper()
-	must(a.t, os.Symlink(who, filepath.Join(a.dir("worker-2"), "run", name)))
+	for _, name := range names {
+		if err := os.Symlink(who, a.dir("worker-2")+"/run/"+name); !errors.Is(err, fs.ErrExist) {
+			must(a.t, err)
+		}
+	}
 }
 
-// awaitInside reads the instance's output from its worker's disk, as no user can.
+// replaced reports whether a new copy has taken the place of the instance that has acted.
+func (a *unheardActor) replaced() bool {
+	dir := a.dir("worker-2")
+	cues, err := filepath.Glob(dir + "/run/act")
+	_, errBuilt := os.Stat(dir + "/run/socket")
+	return len(cues) == 0 && err == nil && errBuilt == nil
+}
+
+// hasPrinted reads the instance's output from its worker's disk, as no user can.
+func (a *unheardActor) hasPrinted(want string) error {
+	var printed []byte
+	err := filepath.WalkDir(a.dir("worker-2")+"/log", func(path string, _ fs.DirEntry, err error) error {
+		text, _ := os.ReadFile(path)
+		printed = append(printed, text...)
+		return err
+	})
+	if !strings.Contains(string(printed), want) {
+		return errors.Join(err, fmt.Errorf("the instance has not printed %q, but %q", want, printed))
+	}
+	return nil
+}
+
 func (a *unheardActor) awaitInside(want string) {
 	a.t.Helper()
-	a.c.Eventually(func() error {
-		var printed []byte
-		err := filepath.WalkDir(a.dir("worker-2")+"/log", func(path string, _ fs.DirEntry, err error) error {
-			text, _ := os.ReadFile(path)
-			printed = append(printed, text...)
-			return err
-		})
-		if !strings.Contains(string(printed), want) {
-			return errors.Join(err, fmt.Errorf("the instance has not printed %q, but %q", want, printed))
-		}
-		return nil
-	})
+	a.c.Eventually(func() error { return a.hasPrinted(want) })
 }
 
-// tryEveryWay has the instance act and ask as who, calls it from outside, and expects that nobody hears anything.
-func (a *unheardActor) tryEveryWay(who string) {
+// act has the instance try each way out that needs no answer, and calls it from outside. Nobody may hear anything.
+func (a *unheardActor) act(who string) {
 	a.t.Helper()
-	before := a.all()
+	a.quiet = len(a.all())
 	fmt.Fprintln(a.stream, "two")
-	a.cue("act", who)
-	a.awaitInside(who + " asks for a checkpoint")
-	a.awaitInside(who + " works on 10")
 	a.follow("exec", "exec", "a", "--", "sh", "-c", "until cat note; do sleep 0.05; done")
 	a.follow("events", "events", "a")
 	a.follow("cp", "cp", "a:/run/stet/epoch", a.t.TempDir())
@@ -191,19 +204,19 @@ func (a *unheardActor) tryEveryWay(who string) {
 		answer, err := localtest.Fetch(a.t.Context(), a.before.URLs[7000])
 		a.note("port", answer, err)
 	}()
-	a.cue("ask", who)
-	a.c.Eventually(func() error {
-		if log, err := os.ReadFile(a.c.Node("worker-2").Log); !strings.Contains(string(log), "stands still") {
-			return errors.Join(err, errors.New("the instance has not asked for its network"))
-		}
-		return nil
-	})
-	time.Sleep(3 * time.Second) // Its clients' timeouts pass.
-	if news := a.all()[len(before):]; len(news) > 0 {
-		a.t.Errorf("before the commit, the outside has heard %q", news)
-	}
-	if now := a.c.Inspect("a"); now.State == "running" || now.RestoredFrom > a.before.Generation || strings.Contains(a.c.Run("history", "a"), who) {
+	a.cue(who, "act")
+	a.awaitInside(who + " asks for a checkpoint")
+	a.awaitInside(who + " works on 10")
+	a.expectSilence(who)
+}
+
+func (a *unheardActor) expectSilence(who string) {
+	a.t.Helper()
+	if now := a.c.Inspect("a"); now.State == "running" || now.State == "exited" || now.RestoredFrom > a.before.Generation || strings.Contains(a.c.Run("history", "a"), who) {
 		a.t.Errorf("before the commit, it is %+v", now)
+	}
+	if news := a.all()[a.quiet:]; len(news) > 0 {
+		a.t.Errorf("before the commit, the outside has heard %q", news)
 	}
 }
 
@@ -219,10 +232,12 @@ func (a *unheardActor) expectNoTrace(who string) {
 	}
 }
 
-// expectHeard waits for all that the heir has done, each once, and for the calls that have waited.
+// expectHeard has the instance that is heard do all as the heir that it has not done yet. Each thing must arrive once, and every call that has waited must work.
 func (a *unheardActor) expectHeard(more ...string) localtest.Actor {
 	a.t.Helper()
 	now := awaitGone(a.c, "worker-1")
+	a.gate.set(passAll)
+	a.cue(heir, "act", "talk", "ask")
 	want := append(more, "log heir works on 10", "log heir is answered HTTP/1.0 200", "log heir has asked: 0 0 0", fmt.Sprint("log restored from ", now.RestoredFrom),
 		"request /heir/python", "request /heir/node", "request /heir/curl", "request /heir/socket", "port heir <nil>", "exec heir", "exec ends: <nil>", "command heir", "command ends: <nil>",
 		"events ends: <nil>", "cp ends: <nil>")
@@ -235,6 +250,7 @@ func (a *unheardActor) expectHeard(more ...string) localtest.Actor {
 	if history := a.c.Run("history", "a"); !strings.Contains(history, heir) {
 		a.t.Errorf("its own checkpoint is missing:\n%s", history)
 	}
+	a.expectNoTrace(ghost)
 	a.c.Run("fsck", "a")
 	return now
 }
@@ -249,13 +265,22 @@ var unheardModes = map[string]struct {
 	"durable": {"--direct=false", "--durable-connections", []string{"talk heir", "log read two"}},
 }
 
+// What it sends just before the commit is held, and then goes out. If the commit is slow, the next instance sends that instead.
 func TestASuccessorRunsUnheardUntilItsCutIsCommitted(t *testing.T) {
 	t.Parallel()
 	for name, mode := range unheardModes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a := runUnheard(t, mode.up, mode.run, nil)
-			a.tryEveryWay(heir)
+			a.act(heir)
+			a.cue(heir, "talk", "ask")
+			a.c.Eventually(func() error {
+				if a.replaced() {
+					return nil
+				}
+				return a.hasPrinted(heir + " asks\n")
+			})
+			a.expectSilence(heir)
 			a.gate.set(passAll)
 			if now := a.expectHeard(mode.hears...); now.RestoredFrom <= a.before.Generation {
 				t.Errorf("its follower was ahead of generation %d, and it is %+v", a.before.Generation, now)
@@ -264,44 +289,49 @@ func TestASuccessorRunsUnheardUntilItsCutIsCommitted(t *testing.T) {
 	}
 }
 
-func TestAnInstanceWhoseCommitFailsHasNeverRun(t *testing.T) {
+func TestAnUnheardInstanceThatWaitsForTheOutsideIsDiscardedAndItsCutKept(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"egress", "durable"} {
+	for name, cue := range map[string]string{"direct": "ask", "durable": "talk"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mode := unheardModes[name]
 			a := runUnheard(t, mode.up, mode.run, nil)
-			a.tryEveryWay(ghost)
-			a.gate.set(refusePacks)
-			now := awaitGone(a.c, "worker-1")
+			a.act(ghost)
+			a.cue(ghost, cue)
+			a.c.Eventually(func() error {
+				if !a.replaced() {
+					return errors.New("no new copy has replaced the instance")
+				}
+				return nil
+			})
+			a.expectSilence(ghost)
 			a.gate.set(passAll)
-			a.cue("act", heir)
-			a.cue("ask", heir)
-			if a.expectHeard(mode.hears...); now.RestoredFrom != a.before.Generation {
-				t.Errorf("generation %d was saved, and it is %+v", a.before.Generation, now)
+			if now := a.expectHeard(mode.hears...); now.RestoredFrom <= a.before.Generation {
+				t.Errorf("its follower was ahead of generation %d, and it is %+v", a.before.Generation, now)
 			}
-			a.expectNoTrace(ghost)
 		})
 	}
 }
 
-// The first instance exits, and its worker restarts.
-func TestAnUnheardInstancesExitWaitsAndNoLaterWorkerKeepsIt(t *testing.T) {
+func TestAnUnheardInstanceWhoseCommitFailsHasNeverRun(t *testing.T) {
 	t.Parallel()
 	mode := unheardModes["egress"]
 	a := runUnheard(t, mode.up, mode.run, nil)
-	a.follow("wait", "wait", "a")
-	a.cue("act", ghost)
-	a.awaitInside(ghost + " works on 10")
-	a.cue("exit", ghost)
+	a.act(ghost)
+	a.gate.set(refusePacks)
+	if now := a.expectHeard(mode.hears...); now.RestoredFrom != a.before.Generation {
+		t.Errorf("generation %d was saved, and it is %+v", a.before.Generation, now)
+	}
+}
+
+func TestNoLaterWorkerKeepsAnUnheardInstance(t *testing.T) {
+	t.Parallel()
+	mode := unheardModes["egress"]
+	a := runUnheard(t, mode.up, mode.run, nil)
+	a.act(ghost)
 	a.c.Run("fault", "restart", "worker-2")
 	a.gate.set(passAll)
-	awaitGone(a.c, "worker-1")
-	a.cue("exit", heir)
-	if now := a.c.Await("a", func(now localtest.Actor) bool { return now.State == "exited" }); *now.ExitCode != len(heir) {
-		t.Errorf("it has exited with %d", *now.ExitCode)
-	}
-	a.expectNoTrace(ghost)
+	a.expectHeard(mode.hears...)
 }
 
 // The dead instance has used a connection after its last cut. A program must not find that one sound, and then send a request on it.
@@ -315,16 +345,13 @@ func TestAnUnheardInstanceKnowsWhichConnectionsAreLostAndItsExitWaits(t *testing
 		go func() { _, _ = pooled.Read(make([]byte, 1)); a.note("the pooled connection ends") }()
 	})
 	a.awaitInside("pool fails: ConnectionResetError")
-	a.cue("act", heir)
-	a.awaitInside(heir + " works on 10")
-	a.cue("exit", heir)
-	time.Sleep(time.Second)
-	if now := a.c.Inspect("a"); now.State == "exited" || slices.Contains(a.all(), "the pooled connection ends") {
-		t.Errorf("before the commit, it is %+v, and the outside has heard %q", now, a.all())
-	}
+	a.act(heir)
+	a.cue(heir, "exit")
+	a.awaitInside(heir + " exits")
+	a.expectSilence(heir)
 	a.gate.set(passAll)
 	if now := a.c.Await("a", func(now localtest.Actor) bool { return now.State == "exited" }); *now.ExitCode != len(heir) || now.Unsent {
 		t.Errorf("it is %+v", now)
 	}
-	a.await("talk heir", "datagram heir", "log heir works on 10", "the pooled connection ends")
+	a.await("datagram heir", "log heir works on 10", "the pooled connection ends")
 }

@@ -153,11 +153,11 @@ func (in *hollow) Thaw(context.Context, heads.Head) error {
 	return nil
 }
 
-func (in *hollow) ThawUnheard(context.Context, heads.Head, heads.Kept) error { return nil }
+func (in *hollow) ThawUnheard(context.Context, heads.Head, heads.Kept, func()) error { return nil }
 
-func (in *hollow) Hear(ctx context.Context, head heads.Head, connect func()) error {
+func (in *hollow) Hear(head heads.Head, connect func()) error {
 	connect()
-	return in.Thaw(ctx, head)
+	return in.Thaw(context.Background(), head)
 }
 
 // hold stops or resumes the actor's routine checkpoints.

@@ -85,6 +85,7 @@ var adoptionFaults = map[string]func(s *Sim, follower *Worker){
 	},
 	"the follower loses the store": func(s *Sim, f *Worker) { f.StoreCutUntil = s.now + longFault },
 	"its copy breaks":              func(_ *Sim, f *Worker) { f.Break("a0") },
+	"it needs the outside":         func(_ *Sim, f *Worker) { f.AskOutside("a0") },
 	"the store blinks":             func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + briefFault },
 	"the store is down":            func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + longFault },
 	"messages are late":            func(s *Sim, _ *Worker) { s.Late = 0.5; s.Run(longFault); s.Late = 0 },
@@ -118,6 +119,27 @@ func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
 					checkSettled(t, s, seed)
 				}
 			})
+		}
+	}
+}
+
+func TestACutThatNeedsTheOutsideRunsAgainOnlyOnceItIsCommitted(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, owner, follower := streaming(seed)
+		owner.Kill()
+		if !runUntilStep(s, follower, life.Thaw, 20*time.Second) {
+			t.Fatalf("seed %d: it has never run unheard", seed)
+		}
+		s.StoreDownUntil = s.now + longFault
+		s.Run(time.Second)
+		follower.AskOutside("a0")
+		s.Run(longFault / 2)
+		if s.Unheard != 1 || s.Adoptions != 0 {
+			t.Fatalf("seed %d: it has run unheard %d times, with %d adoptions", seed, s.Unheard, s.Adoptions)
+		}
+		s.Run(longFault + time.Minute)
+		if checkSettled(t, s, seed); s.Adoptions != 1 || s.Unheard != 2 {
+			t.Fatalf("seed %d: after the outage it has run unheard %d times, with %d adoptions", seed, s.Unheard, s.Adoptions)
 		}
 	}
 }

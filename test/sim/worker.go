@@ -261,6 +261,11 @@ func (w *Worker) Break(id string) {
 	w.tell(id, func(r *run, _ *instance) { r.life.Broke(w.clock(), id, errInjected) })
 }
 
+// AskOutside has an actor wait too long for the outside, which matters only while it is unheard.
+func (w *Worker) AskOutside(id string) {
+	w.tell(id, func(r *run, _ *instance) { r.life.Impatient(w.clock(), id) })
+}
+
 // Exit ends an actor's program.
 func (w *Worker) Exit(id string) {
 	w.tell(id, func(r *run, in *instance) {

@@ -153,7 +153,10 @@ func (f *Fence) admit(id, cgroup string, link *network.Link, lease string) error
 		return err
 	}
 	if link != nil {
-		if err := f.open(link); err != nil {
+		if err := attachFilter(f.filter, link); err != nil {
+			return fmt.Errorf("attach filter: %w", err)
+		}
+		if err := link.Open(); err != nil {
 			return err
 		}
 	}
@@ -172,13 +175,12 @@ func (f *Fence) record(e entry, link *network.Link) error {
 			key++
 		}
 	}
-	e.Deadline = f.leases[e.Lease]
 	if old, ok := f.keyLocked(e.Actor); ok && old != key {
-		defer f.noteThawLocked(f.actors[old], e)
 		if err := f.removeLocked(old); err != nil {
 			return err
 		}
 	}
+	e.Deadline = f.leases[e.Lease]
 	return f.putLocked(key, e)
 }
 
@@ -236,23 +238,17 @@ func (f *Fence) putLocked(key uint32, e entry) error {
 	if err := f.table.Put(key, &e); err != nil {
 		return fmt.Errorf("set deadline: %w", err)
 	}
-	if old, known := f.actors[key]; known {
-		f.noteThawLocked(old, e)
+	// The watchdog cannot have frozen it for a deadline that is still ahead now. A new lease may be a new worker's, which has missed a thaw.
+	if old, known := f.actors[key]; known && (old.Deadline <= Now() || old.Lease != e.Lease) && e.Deadline > Now() {
+		if thawed := f.onThaw[e.Actor]; thawed != nil {
+			go func() {
+				_ = f.watchdog.sync() // The supervisor reports a failure.
+				thawed()
+			}()
+		}
 	}
 	f.actors[key] = e
 	return nil
-}
-
-// noteThawLocked tells an actor's listener if e, which has replaced old in the table, may end a freeze.
-func (f *Fence) noteThawLocked(old, e entry) {
-	// The watchdog cannot have frozen it for a deadline that is still ahead now. A new lease may be a new worker's, which has missed a thaw.
-	thawed := f.onThaw[e.Actor]
-	if thawed != nil && (old.Deadline <= Now() || old.Lease != e.Lease) && e.Deadline > Now() {
-		go func() {
-			_ = f.watchdog.sync() // The supervisor reports a failure.
-			thawed()
-		}()
-	}
 }
 
 func (f *Fence) removeLocked(key uint32) error {

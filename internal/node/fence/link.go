@@ -10,21 +10,13 @@ import (
 // noCgroup stands in an entry that guards only a link. No directory can be made there.
 const noCgroup = "/proc/self/no-cgroup"
 
-// AdmitLink lets a link pass traffic while the lease's deadline is ahead, under a name that is no actor's.
-// An actor that was admitted with the link is forgotten, and its cgroup stays as it is. The next Fence forgets the link.
+// AdmitLink lets the link of an actor that has left pass traffic while the lease's deadline is
+// ahead. That actor is forgotten, and its cgroup stays as it is. The next Fence forgets the link.
 func (f *Fence) AdmitLink(name string, link *network.Link, lease string) error {
 	e := entry{Actor: sha256.Sum256([]byte(name)), Lease: sha256.Sum256([]byte(lease))}
 	copy(e.Cgroup[:], noCgroup)
 	if err := f.record(e, link); err != nil {
 		return fmt.Errorf("admit to fence: %w", err)
-	}
-	return f.open(link)
-}
-
-// open lets a link that has an entry pass traffic.
-func (f *Fence) open(link *network.Link) error {
-	if err := attachFilter(f.filter, link); err != nil {
-		return fmt.Errorf("attach filter: %w", err)
 	}
 	return link.Open()
 }

@@ -40,6 +40,8 @@ type adoption struct {
 	settled *heads.Head
 	// spoiled says that the instance is of no use. After a rehearsal another is made, and after a failure none until the head is settled.
 	spoiled, failed bool
+	// needsOutside says that the cut cannot run unheard for long, so that the next instance stays frozen until the commit.
+	needsOutside bool
 }
 
 // successorOf returns the generation that a worker which claims head would run, given its provisional cut.
@@ -213,7 +215,7 @@ func (a *adoption) proceed() bool {
 		return false
 	case built && (a.spoiled || a.settled != nil && !a.committed()):
 		a.discard()
-	case a.state == Frozen:
+	case a.state == Frozen && (!a.needsOutside || a.committed()):
 		a.thawUnheard()
 	case a.state == Unheard && a.committed():
 		a.hear()

@@ -144,6 +144,22 @@ func (n *Node) Broke(now time.Duration, id string, cause error) {
 	l.advance()
 }
 
+// Impatient says that an instance has waited as long for the outside as its program can be relied on to. If it is still
+// unheard, it is discarded, and its cut runs again only once that is committed. Impatient reports whether it has had that effect.
+func (n *Node) Impatient(now time.Duration, id string) bool {
+	n.now = now
+	l := n.actors[id]
+	if l == nil || l.adoption == nil {
+		return false
+	}
+	if runs := l.step == nil && l.state == Unheard || l.step != nil && l.step.Kind == Thaw; !runs {
+		return false
+	}
+	l.adoption.spoiled, l.adoption.needsOutside = true, true
+	l.advance()
+	return true
+}
+
 // Done takes the result of a step.
 func (n *Node) Done(now time.Duration, s *Step, r Result) {
 	n.now = now

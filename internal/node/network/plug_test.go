@@ -25,16 +25,15 @@ type plugged struct {
 	world *nt.World
 	ns    *os.File
 	link  *network.Link
+	waits chan struct{}
 }
 
 func newPlugged(t *testing.T) plugged {
-	p := plugged{t: t, world: nt.NewWorld(t), ns: nt.Namespace(t)}
+	p := plugged{t: t, world: nt.NewWorld(t), ns: nt.Namespace(t), waits: make(chan struct{}, 1)}
 	var err error
 	p.link, err = p.world.Node(t).Connect("a", p.ns)
 	must(t, err)
-	fd, err := unix.FcntlInt(p.ns.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	must(t, err)
-	p.Plug, err = network.NewPlug(os.NewFile(uintptr(fd), "namespace"), 0)
+	p.Plug, err = network.NewPlug(p.ns, func() { chans.Signal(p.waits) })
 	must(t, err)
 	t.Cleanup(func() { p.Close() })
 	return p
@@ -69,13 +68,13 @@ func TestAPlugSendsEachDatagramOnceAndInOrder(t *testing.T) {
 			t.Fatalf("%d bytes have arrived in place of %d: %v", n, len(want), err)
 		}
 	}
-	if chans.IsClosed(p.Wanted()) {
-		t.Error("datagrams for which nobody waits would stop the actor")
+	if len(p.waits) > 0 {
+		t.Error("datagrams for which nobody waits count as a wait")
 	}
 }
 
 // Nothing repeats the query, so only the plug can have sent it.
-func TestAPlugsQuestionsAreAnsweredWhenItSaysSo(t *testing.T) {
+func TestAPlugTellsOfQuestionsAndAsksThemAgain(t *testing.T) {
 	p := newPlugged(t)
 	service, resolver := echo(t, p.world.Outside, nt.Public), p.dialUDP(netip.AddrPortFrom(network.Address.Prev(), 53))
 	var fd int
@@ -87,13 +86,13 @@ func TestAPlugsQuestionsAreAnsweredWhenItSaysSo(t *testing.T) {
 	if err := unix.Connect(fd, &unix.SockaddrInet4{Addr: service.Addr().As4(), Port: int(service.Port())}); !errors.Is(err, unix.EINPROGRESS) {
 		t.Fatal(err)
 	}
+	<-p.waits
 	must(t, (&dns.Conn{Conn: resolver}).WriteMsg(new(dns.Msg).SetQuestion("far.example.", dns.TypeA)))
-	<-p.Wanted()
+	<-p.waits
 	if _, err := unix.Getpeername(fd); err == nil {
 		t.Fatal("a closed link has connected")
 	}
 	must(t, p.Pull(p.link.Open))
-	p.AwaitAnswers(t.Context())
 	must(t, resolver.SetDeadline(time.Now().Add(patience)))
 	if reply, err := (&dns.Conn{Conn: resolver}).ReadMsg(); err != nil || len(reply.Answer) != 1 {
 		t.Errorf("the query has the reply %v: %v", reply, err)
@@ -105,25 +104,12 @@ func TestAPlugsQuestionsAreAnsweredWhenItSaysSo(t *testing.T) {
 	must(t, err)
 }
 
-func TestAFullPlugWantsItsActorStopped(t *testing.T) {
+func TestAPlugTellsWhenItIsFull(t *testing.T) {
 	p := newPlugged(t)
 	near := p.dialUDP(netip.AddrPortFrom(nt.Public, 7))
 	for range 1100 {
 		_, err := near.Write(make([]byte, 1000))
 		must(t, err)
 	}
-	<-p.Wanted()
-}
-
-func TestConnectsOutlastAPlugAndThenTimeOutAsUsual(t *testing.T) {
-	retries := func(ns *os.File) (text []byte) {
-		must(t, network.Enter(ns, func() (err error) { text, err = os.ReadFile("/proc/sys/net/ipv4/tcp_syn_retries"); return err }))
-		return text
-	}
-	p, usual := newPlugged(t), retries(nt.Namespace(t))
-	during := retries(p.ns)
-	must(t, p.Close())
-	if after := retries(p.ns); string(during) != "127\n" || !bytes.Equal(after, usual) {
-		t.Errorf("a connect had %q tries, and now has %q in place of %q", during, after, usual)
-	}
+	<-p.waits
 }

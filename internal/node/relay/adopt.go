@@ -69,27 +69,6 @@ func (s *Set) Adopt(ctx context.Context) {
 	asking.Wait()
 }
 
-// DropDoomed resets the actor's ends of the restored connections that Adopt would reset, and changes nothing outside.
-// Call it before the actor runs unheard. A program could otherwise send a request on one of them, when it would have taken another.
-func (s *Set) DropDoomed(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, adoptTime)
-	defer cancel()
-	var asking sync.WaitGroup
-	for address, claims := range s.unjudged() {
-		asking.Go(func() {
-			var doomed []string // A node that does not tell leaves them to their verdicts.
-			_, _ = tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}.Ask(ctx, s.node.egress.transport, tunnel.DoomedPattern, claims, &doomed)
-			for _, c := range s.list() {
-				if slices.Contains(doomed, c.Stream) {
-					s.strand(c)
-					s.remove(c, false)
-				}
-			}
-		})
-	}
-	asking.Wait()
-}
-
 // adoptAt returns nil once an egress node has judged all the set's connections through it. A call for one that it has reset finds that out.
 func (s *Set) adoptAt(ctx context.Context, address string) error {
 	if !s.inherits || s.unjudged()[address] == nil {

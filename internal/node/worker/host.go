@@ -81,8 +81,8 @@ type Instance interface {
 type Steps interface {
 	Rehearsal() bool
 	Thaw(ctx context.Context, head heads.Head) error
-	ThawUnheard(ctx context.Context, head heads.Head, from heads.Kept) error
-	Hear(ctx context.Context, head heads.Head, connect func()) error
+	ThawUnheard(ctx context.Context, head heads.Head, from heads.Kept, waits func()) error
+	Hear(head heads.Head, connect func()) error
 	Open(ctx context.Context, head heads.Head) error
 	Round(ctx context.Context, slowed bool, beside ship.Beside) error
 	Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error)

@@ -191,21 +191,23 @@ func (l *lives) add(in Instance, memory int64) *running {
 	return r
 }
 
+// tellOf is tell for an event of an instance, which counts only while that is the actor's.
+func (l *lives) tellOf(r *running, event func(now time.Duration)) {
+	l.tell(func(now time.Duration) {
+		if l.built[r.ID()] == r {
+			event(now)
+		}
+	})
+}
+
 // watch tells the machine what an instance does of its own accord.
 func (l *lives) watch(r *running) {
-	news := func(event func(now time.Duration)) {
-		l.tell(func(now time.Duration) {
-			if l.built[r.ID()] == r {
-				event(now)
-			}
-		})
-	}
 	for {
 		select {
 		case code := <-r.Exited():
-			news(func(now time.Duration) { l.node.Exited(now, r.ID(), code) })
+			l.tellOf(r, func(now time.Duration) { l.node.Exited(now, r.ID(), code) })
 		case <-r.Done():
-			news(func(now time.Duration) { l.node.Broke(now, r.ID(), r.Err()) })
+			l.tellOf(r, func(now time.Duration) { l.node.Broke(now, r.ID(), r.Err()) })
 			return
 		case <-l.worker.ctx.Done():
 			return

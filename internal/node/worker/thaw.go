@@ -2,6 +2,9 @@ package worker
 
 import (
 	"context"
+	"log/slog"
+	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -22,15 +25,29 @@ func (l *lives) thaw(ctx context.Context, r *running, head heads.Head) error {
 	return nil
 }
 
-// ThawUnheard first ends the connections that are lost whatever becomes of the instance.
-func (r *running) ThawUnheard(ctx context.Context, head heads.Head, from heads.Kept) error {
+// askPatience is how long an unheard actor may wait for an answer from the outside. Its clocks cannot be stopped,
+// and resolvers and many clients give up after five seconds. See journal/unheard-instances.md.
+const askPatience = 2 * time.Second
+
+// thawUnheard lets an instance run from an uncommitted cut, and tells the machine if it then waits too long for the outside.
+func (l *lives) thawUnheard(ctx context.Context, r *running, head heads.Head, from heads.Kept) error {
+	waits := sync.OnceFunc(func() {
+		time.AfterFunc(askPatience, func() {
+			l.tellOf(r, func(now time.Duration) {
+				if l.node.Impatient(now, r.ID()) {
+					slog.Info("an unheard actor needs its network, and will run again once its cut is committed", "actor", r.ID())
+				}
+			})
+		})
+	})
 	r.connections.DropDoomed(ctx)
-	return r.Instance.ThawUnheard(ctx, head, from)
+	r.connections.WatchRequests(waits)
+	return r.ThawUnheard(ctx, head, from, waits)
 }
 
 // hear is thaw for an instance that runs unheard. Head has the generation that it began from.
 func (l *lives) hear(ctx context.Context, r *running, head heads.Head) error {
-	err := r.Hear(ctx, head, func() {
+	err := r.Hear(head, func() {
 		r.inherit(ctx, head)
 		l.startConnections(r, head)
 	})

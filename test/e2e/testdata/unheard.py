@@ -3,7 +3,6 @@
 A cue is a link whose target is the name under which the instance then speaks.
 """
 
-import contextlib
 import os
 import socket
 import subprocess
@@ -99,22 +98,24 @@ def act() -> None:
     who = cue("act")
     with open("note", "w") as note:
         note.write(who)
-    with contextlib.suppress(OSError):  # A direct connection has been reset.
-        talk.sendall(who.encode() + b"\n")
     socket.socket(type=socket.SOCK_DGRAM).sendto(who.encode(), (FAR, 9000))
     for step in range(1, 11):
         say(who, "works on", step)
         time.sleep(0.1)
 
 
-# Each client would have given up within two seconds.
-impatient = {**os.environ, "RES_OPTIONS": "timeout:1 attempts:2"}
+@background
+def speak() -> None:
+    who = cue("talk")
+    talk.sendall(who.encode() + b"\n")
+
+
 clients = {
-    "python": ["python3", "-c", "import sys, urllib.request as r; r.urlopen(input(), timeout=10)"],
+    "python": ["python3", "-c", "import sys, urllib.request as r; r.urlopen(input())"],
     "node": ["node", "-e", "fetch(require('fs').readFileSync(0, 'utf8'))"],
     "curl": ["sh", "-c", 'read url; curl -sf "$url"'],
 }
-waiting = {name: subprocess.Popen(args, stdin=subprocess.PIPE, env=impatient) for name, args in clients.items()}
+waiting = {name: subprocess.Popen(args, stdin=subprocess.PIPE) for name, args in clients.items()}
 
 
 @background
@@ -124,10 +125,12 @@ def ask() -> None:
         assert client.stdin
         with client.stdin:
             client.stdin.write(f"http://far.example:8080/{who}/{name}\n".encode())
-    direct = socket.create_connection((FAR, 8080), timeout=2)
+    say(who, "asks")
+    direct = socket.create_connection((FAR, 8080))
     direct.sendall(f"GET /{who}/socket HTTP/1.0\r\n\r\n".encode())
     say(who, "has asked:", *(client.wait() for client in waiting.values()))
 
 
 say("ready")
+say(cue("exit"), "exits")
 os._exit(len(cue("exit")))
