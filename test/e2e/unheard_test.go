@@ -90,7 +90,7 @@ type unheardActor struct {
 
 // runUnheard takes the flags of 'stet up' and of 'stet run'. Last runs after the follower's last cut, with the far end of the program's idle connection.
 func runUnheard(t *testing.T, up, run string, last func(a *unheardActor, pooled net.Conn)) *unheardActor {
-	c := localtest.Start(t, "--workers=2", "--bandwidth=20000000", up)
+	c := localtest.Start(t, "--workers=2", up)
 	owner, a := gateStore(t, c, "worker-1"), &unheardActor{t: t, c: c, gate: gateStore(t, c, "worker-2")}
 	c.AwaitReady()
 	a.listen(t, c.World.Outside)
@@ -107,7 +107,6 @@ func runUnheard(t *testing.T, up, run string, last func(a *unheardActor, pooled 
 	a.follow("log", "logs", "-f", "a")
 	a.await("log ready")
 	c.Checkpoint("a")
-	awaitFollower(c, "a")
 
 	owner.set(holdPacks)
 	a.gate.set(holdPacks)

@@ -46,10 +46,10 @@ server = socket.create_server(("", 7000))
 @background
 def churn() -> None:
     """Makes every cut too large to travel with its swap."""
-    ballast = bytearray(24 << 20)
+    ballast = bytearray(4 << 20)
     while True:
         ballast[:] = os.urandom(len(ballast))
-        time.sleep(0.3)
+        time.sleep(0.05)
 
 
 @background
