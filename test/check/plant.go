@@ -19,7 +19,7 @@ import (
 
 func plantCommand(o *options) *cobra.Command {
 	var names []string
-	for _, bug := range plant.Bugs {
+	for _, bug := range plant.All {
 		names = append(names, bug.Name)
 	}
 	return &cobra.Command{
@@ -30,7 +30,7 @@ func plantCommand(o *options) *cobra.Command {
 				return err
 			}
 			var missed []error
-			for _, bug := range plant.Bugs {
+			for rule, bug := range plant.All {
 				if len(chosen) > 0 && !slices.Contains(chosen, bug.Name) {
 					continue
 				}
@@ -41,7 +41,9 @@ func plantCommand(o *options) *cobra.Command {
 				}
 				plan := chaos.Plan{Seed: o.seed, Stories: bug.Stories, Direct: bug.Kind == history.Streaming && bug.Breaks == judge.Connected, Log: slog.New(slog.DiscardHandler)}
 				load := record.Load{Actors: o.actors, Seed: o.seed}
-				if bug.Kind != history.Plain {
+				if rule != "" {
+					plan.Bursty, load.Bursty, load.Actors = true, true, 4
+				} else if bug.Kind != history.Plain {
 					load.Actors, load.Special = 0, slices.Repeat([]history.Kind{bug.Kind}, 4)
 				}
 				h, err := runLocal(cmd.Context(), binary, dir, load, plan)
@@ -52,7 +54,7 @@ func plantCommand(o *options) *cobra.Command {
 					return err
 				}
 				found := judge.Judge(h, o.limits).Violations
-				if i := slices.IndexFunc(found, func(v judge.Violation) bool { return v.Promise == bug.Breaks }); i >= 0 {
+				if i := slices.IndexFunc(found, func(v judge.Violation) bool { return v.Promise == bug.Breaks && (rule == "" || v.Rule == rule) }); i >= 0 {
 					fmt.Printf("caught  %s (%s): %s\n", bug.Name, bug.Breaks, found[i].Text)
 				} else {
 					missed = append(missed, fmt.Errorf("%s was not caught: see %s", bug.Name, dir), err)

@@ -14,7 +14,7 @@ func TestEveryPromiseHasABugThatStillApplies(t *testing.T) {
 			t.Errorf("no bug breaks %q", p)
 		}
 	}
-	for _, bug := range Bugs {
+	for _, bug := range All {
 		if _, err := bug.patched(t.Context()); err != nil {
 			t.Error(err)
 		}
