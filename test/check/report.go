@@ -98,6 +98,7 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 	}{
 		{"pauses as actors saw them", v.Pauses}, {"pauses as workers reported them", v.OwnPauses},
 		{"longest stops in outages", v.Stops}, {"silences around failovers", v.Recoveries},
+		{"unheard runs that a read of the head has met", unheardTimes(h)},
 	} {
 		at := func(q float64) time.Duration { return judge.Quantile(row.sorted, q).Round(100 * time.Microsecond) }
 		fmt.Fprintf(w, "%d %s: median %v, p99 %v, longest %v\n", len(row.sorted), row.name, at(0.5), at(0.99), at(1))
@@ -132,6 +133,21 @@ func outlived(h *history.History, kind history.Kind) (count int) {
 		}
 	}
 	return count
+}
+
+// unheardTimes returns, sorted, the time from each read of a head that names an instance, but lacks its generation, to that instance's first word.
+func unheardTimes(h *history.History) (times []time.Duration) {
+	for _, a := range h.Actors {
+		for epoch, in := range a.Instances {
+			claim := slices.IndexFunc(a.Heads, func(head history.Head) bool { return head.Epoch == epoch && head.Generation < in.Generation })
+			word := slices.IndexFunc(a.Words, func(w history.Word) bool { return w.Epoch == epoch })
+			if claim >= 0 && word >= 0 {
+				times = append(times, a.Words[word].At-a.Heads[claim].End)
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
 }
 
 // tally counts the faults by role and kind.

@@ -130,6 +130,19 @@ func hotLongOutage(s *scene) {
 	s.wait(0, 3)
 }
 
+// hotEarlyOutage takes the store away before a new worker, or a new instance, is likely to have committed. Cuts must go on all the same.
+func hotEarlyOutage(s *scene) {
+	actor, owner, _ := s.ahead()
+	if s.IntN(2) == 0 {
+		s.restart(owner)
+	} else {
+		s.r.Move(s.ctx, actor, "")
+	}
+	s.wait(0, 0.5)
+	s.fail(s.pick("pause", "isolate"), s.nodes(onStores)[1:]...)
+	s.wait(18, 20)
+}
+
 // hotSavedAndBothLost wipes the owner and the follower, or all workers, as soon as a call has said that the actor is saved.
 func hotSavedAndBothLost(s *scene) {
 	actor, owner, follower := s.ahead()

@@ -14,7 +14,7 @@ import (
 )
 
 // trickle is the bytes a second that a throttled worker may send on each connection to the store, and at once.
-const trickle = 128 << 10
+const trickle = 64 << 10
 
 // throttle makes a worker's uploads take many seconds. Its reads and swaps take as long as ever, which a slow link would not allow.
 func (s *scene) throttle(node string) {

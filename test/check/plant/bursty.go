@@ -27,8 +27,8 @@ var burstyBugs = map[string][]Bug{
 		{"unheard-link-is-open", judge.Fenced, history.Plain, times(3, "hot-unheard"), []Edit{{
 			"internal/node/actor/unheard.go", "in.admitUnlinked(head.Owner.Lease)", "in.admit(head.Owner.Lease)",
 		}}},
-		{"unheard-takes-calls", judge.Fenced, history.Plain, times(3, "hot-unheard"), []Edit{{
-			"internal/node/worker/steps.go", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept)", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept); l.publish(r, s.Head)",
+		{"unheard-takes-calls", judge.Fenced, history.Plain, times(5, "hot-unheard"), []Edit{{
+			"internal/node/worker/steps.go", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept)", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept); l.startConnections(r, s.Head); l.publish(r, s.Head)",
 		}}},
 	},
 	"firstSendsWait": {

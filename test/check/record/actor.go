@@ -152,7 +152,7 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 		spec.Image, spec.Args = a.r.image, []string{a.name}
 	}
 	if a.Bursty {
-		pages := 6144
+		pages := 4096
 		if a.Kind.RepliesDurably() { // Each reply waits until the worker's bandwidth has paid for its commit.
 			pages = 256
 		}

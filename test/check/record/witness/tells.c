@@ -75,7 +75,7 @@ int main(int argc, char **argv) {
     if (!strcmp(word, told)) continue;
     strcpy(told, word);
     send_datagram(word, "");
-    if (random() % 3) beside(call, word), beside(look_up, word); // An unheard instance stands still while it waits for those.
+    if (random() % 2) beside(call, word), beside(look_up, word); // An unheard instance is soon frozen if it waits for those.
     dprintf(2, "%s\n", word);
     write_line("told", 0, word), write_line("all-told", O_APPEND, word);
   }
