@@ -24,18 +24,27 @@ func All(yield func(rule string, bug Bug) bool) {
 // burstyBugs need bursty actors. Each is listed under the rule that must catch it.
 var burstyBugs = map[string][]Bug{
 	"noneIsHeardEarly": {
-		{"unheard-link-is-open", judge.Fenced, history.Plain, times(3, "hot-unheard"), []Edit{{
-			"internal/node/actor/unheard.go", "in.admitUnlinked(head.Owner.Lease)", "in.admit(head.Owner.Lease)",
+		{"unheard-link-is-open", judge.Fenced, history.Plain, times(4, "hot-unheard"), []Edit{{
+			"internal/node/actor/unheard.go", "UnifiedPath(), nil,", "UnifiedPath(), in.link,",
 		}}},
-		{"unheard-takes-calls", judge.Fenced, history.Plain, times(5, "hot-unheard"), []Edit{{
-			"internal/node/worker/steps.go", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept)", "r.ThawUnheard(ctx, s.Head, s.Cut.Kept); l.startConnections(r, s.Head); l.publish(r, s.Head)",
+		{"unheard-takes-calls", judge.Fenced, history.Plain, times(6, "hot-unheard"), []Edit{{
+			"internal/node/worker/steps.go", "case life.Hear:\n\t\tres.Err", "if s.Unheard && res.Err == nil { l.startConnections(r, s.Head); l.publish(r, s.Head) }\ncase life.Hear: res.Err",
 		}}},
 	},
 	"firstSendsWait": {
-		{"unheard-sends-time-out", judge.Unharmed, history.Plain, times(6, "hot-unheard-store-fails"), []Edit{
-			{"internal/node/actor/unheard.go", "askPatience = 500 * time.Millisecond", "askPatience = time.Hour"},
-			{"internal/node/network/plug.go", `"127"`, `"1"`},
-		}},
+		{"unheard-sends-time-out", judge.Unharmed, history.Plain, times(8, "hot-unheard-store-fails"), []Edit{{
+			"internal/node/worker/thaw.go", "askPatience = 2 * time.Second", "askPatience = time.Hour",
+		}}},
+	},
+	"confirmedWorkSurvives": {
+		{"follower-confirms", judge.Durable, history.Plain, times(6, "hot-saved-and-both-lost"), []Edit{{
+			"internal/node/save/cut.go", "c.job.Purpose == Follow ||", `c.job.Purpose == Follow || c.job.Purpose == Requested && c.job.Label == "" ||`,
+		}}},
+	},
+	"cutsGoOn": {
+		{"outage-stops-cuts", judge.Fresh, history.Plain, times(2, "hot-long-outage"), []Edit{{
+			"internal/node/save/machine.go", "return m.cutBesideCommit()", "return false",
+		}}},
 	},
 	"followersCutsStand": {
 		{"outage-voids-cut", judge.Fresh, history.Plain, times(6, "hot-unheard-store-fails"), []Edit{{
