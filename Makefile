@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long test-race test-kernels test-seaweedfs test-known lint setup
+.PHONY: build install dist demo test test-long test-race test-kernels test-kubernetes test-seaweedfs test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -14,9 +14,12 @@ build:
 install: build
 	$(ROOT) install -D bin/stet $(PREFIX)/bin/stet
 
-dist: build
+bin/stet-kube: build
+	go build -o $@ ./cmd/stet-kube
+
+dist: bin/stet-kube
 	$(ROOT) scripts/setup.sh dist
-	$(ROOT) scripts/image.sh "$$(scripts/package.sh bin/stet dist | grep 'deb$$')"
+	$(ROOT) scripts/image.sh "$$(scripts/package.sh bin/stet dist | grep 'deb$$')" bin/stet-kube
 
 setup:
 	$(ROOT) scripts/setup.sh
@@ -54,6 +57,10 @@ bin/seaweedfs/bin/weed:
 
 test-seaweedfs: setup build bin/seaweedfs/bin/weed
 	$(TEST) -v ./test/e2e -run TestSeaweedFS -weed $(CURDIR)/bin/seaweedfs/bin/weed
+
+test-kubernetes: bin/stet-kube
+	$(ROOT) scripts/setup.sh kernels
+	$(ROOT) test/kubernetes/run.sh
 
 # Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build

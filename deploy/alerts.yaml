@@ -40,6 +40,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} actors cannot be restored, so their work is at risk; 'stet status' says why."
+      - alert: StetCertificateNotRenewed
+        expr: stet_worker_certificate_expiry_timestamp_seconds - time() < 48 * 3600 and changes(stet_worker_certificate_expiry_timestamp_seconds[7h]) == 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "No issuer has renewed the certificate of {{ $labels.node }}, which stops when that expires."
       - alert: StetNoLeader
         expr: absent(stet_controller_leads == 1)
         for: 1m

@@ -1,7 +1,8 @@
 #!/bin/bash
-# Usage: image.sh DEB. Writes an OCI image beside the package: that, on a minimal Debian. It needs root and Debian's mirror.
+# Usage: image.sh DEB STET-KUBE [PACKAGE...]
+# Writes an OCI image beside the Debian package: that, the program and those packages, on a minimal Debian. It needs root and Debian's mirror.
 set -euo pipefail
-deb=$(realpath "$1")
+deb=$(realpath "$1") kube=$(realpath "$2")
 version=$(dpkg-deb --field "$deb" Version)
 cd "$(dirname "$0")/.."
 umask 022
@@ -19,9 +20,9 @@ add() {
   install -m644 "$new" "$layout/blobs/sha256/$sum"
 }
 
-mmdebstrap --quiet --variant=minbase --include=ca-certificates,e2fsprogs,tini \
+mmdebstrap --quiet --variant=minbase --include="ca-certificates e2fsprogs tini ${*:3}" --customize-hook="upload $(printf %q "$kube") /usr/bin/stet-kube" \
   --customize-hook="upload $(printf %q "$deb") /stet.deb" --customize-hook="upload deploy/image/entrypoint /entrypoint" \
-  --chrooted-customize-hook='dpkg -i /stet.deb >/dev/null && chmod 755 /entrypoint && rm /stet.deb /etc/hostname /etc/resolv.conf' \
+  --chrooted-customize-hook='dpkg -i /stet.deb >/dev/null && chmod 755 /entrypoint /usr/bin/stet-kube && rm /stet.deb /etc/hostname /etc/resolv.conf' \
   bookworm "$layout/root.tar"
 
 layer=$(gzip <"$layout/root.tar" | add layer.v1.tar+gzip)

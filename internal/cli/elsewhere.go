@@ -21,7 +21,7 @@ func linuxOnly(verb string) *cobra.Command {
 }
 
 func (*app) roles() (verbs []*cobra.Command) {
-	for _, role := range []string{"worker", "store", "controller", "gateway", "egress"} {
+	for _, role := range []string{"worker", "store", "controller", "gateway", "egress", "issuer"} {
 		verbs = append(verbs, linuxOnly(role))
 	}
 	return verbs

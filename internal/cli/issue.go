@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/join"
 	"github.com/stet-run/stet/internal/cli/local"
 )
 
@@ -37,8 +38,11 @@ func (a *app) issue() *cobra.Command {
 		Short: "Make the bundle with which a node joins, or a user connects",
 		Long: `Make a bundle: one private file with credentials and settings. ROLE is worker,
 store, gateway, egress, controller, admin, or monitor, who can read only metrics.
-Other nodes reach a node at its first HOST.`,
-		Example: "  stet issue worker worker-9 10.0.0.9 --token\n  stet issue admin ci --file ci.yaml",
+Other nodes reach a node at its first HOST.
+
+The ROLE group, with --token, is for an autoscaling group: any number of workers
+join with that one token, through the hosts that run 'stet issuer'.`,
+		Example: "  stet issue worker worker-9 10.0.0.9 --token\n  stet issue group spot 10.0.0.1 10.0.0.2 --token --valid 2160h\n  stet issue admin ci --file ci.yaml",
 		Args:    arguments(2, many),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cmd.Flags().Changed("valid") && !token {
@@ -49,10 +53,20 @@ Other nodes reach a node at its first HOST.`,
 			if err != nil {
 				return err
 			}
-			if e, isLocal := local.Find(dir); isLocal && role.IsNode() {
+			if e, isLocal := local.Find(dir); isLocal && (role.IsNode() || role == pki.Group) {
 				return fmt.Errorf("%s is a cluster on this machine, which no other can reach: use 'stet up --workers N'", dir)
 			} else if isLocal {
 				cluster.Shared.Controllers = e.Controllers
+			}
+			if role == pki.Group {
+				if !token {
+					return errors.New("a group has no bundle: add --token")
+				}
+				word, err := join.GroupToken(cluster, name, hosts, valid)
+				if err != nil {
+					return err
+				}
+				return a.say(map[string]string{"token": word}, "%s", word)
 			}
 			f, err := cluster.Issue(role, name, hosts...)
 			if err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/doctor"
+	"github.com/stet-run/stet/internal/cli/join"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
 	"github.com/stet-run/stet/internal/node/relay"
@@ -36,6 +37,7 @@ func (a *app) roles() []*cobra.Command {
 		role(a, pki.Controller, "Run a controller: the API, placement and failover", config.File.Controller, controller.Run),
 		role(a, pki.Gateway, "Route requests to actors' published ports", config.File.Gateway, gateway.Run),
 		role(a, pki.Egress, "Make actors' connections to the outside, so that no drain waits for them", config.File.EgressNode, relay.RunEgress),
+		a.issuer(),
 	}
 }
 
@@ -61,11 +63,11 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 		Long: short + ".\n\nThe bundle comes from 'stet init' or 'stet issue'. A flag overrides its key of the same name.\n" +
 			"Without --config, " + tokenVariable + " holds the token from 'stet issue --token'.",
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			f, source, err := a.nodeBundle(r, path)
+			f, source, err := a.nodeBundle(r, path, cmd.Flags().Changed("issuers"))
 			if err != nil {
 				return err
 			}
-			if source == tokenVariable && f.Sealed == "" {
+			if source == tokenVariable && f.Sealed == "" && len(f.Issuers) == 0 {
 				a.Warn("%s holds credentials that never expire: keep them as secret as a bundle, or issue a new token", source)
 			}
 			f, err = f.Redeem(cmd.Context(), clusterDir(), func(why error) { a.Warn("waiting for a controller to accept the token: %v", why) })
@@ -73,6 +75,16 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 				return err
 			}
 			override(&f)
+			ctx, fail := context.WithCancelCause(cmd.Context())
+			defer fail(nil)
+			var member *join.Member
+			if len(f.Issuers) > 0 {
+				member = &join.Member{Role: r, Given: f, Dir: clusterDir()}
+				if f, err = member.Join(ctx, func(why error) { a.Warn("waiting for an issuer: %v", why) }); err != nil {
+					return err
+				}
+				override(&f)
+			}
 			if filepath.IsAbs(source) {
 				f.Hide = append(f.Hide, source)
 			}
@@ -88,7 +100,9 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 			if err := priority.Raise(); err != nil {
 				slog.Warn("busy programs on this machine can delay the node", "error", err)
 			}
-			ctx := cmd.Context()
+			if member != nil {
+				go func() { fail(member.KeepRenewed(ctx)) }()
+			}
 			if f.HealthListen != "" {
 				l, err := net.Listen("tcp", f.HealthListen)
 				if err != nil {
@@ -98,7 +112,10 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 				defer stop()
 				go func() { _ = rpc.Serve(serving, l, nil, monitor.Probes(ctx)) }() // Whoever probes it sees a failure.
 			}
-			if err := run(ctx, c); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+			err = run(ctx, c)
+			if cause := context.Cause(ctx); errors.Is(cause, pki.ErrRevoked) {
+				return cause
+			} else if ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 				return err
 			}
 			return nil
@@ -114,7 +131,7 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 const tokenVariable = "STET_TOKEN"
 
 // nodeBundle reads a node's bundle. Source is its absolute path, or else says where it came from.
-func (a *app) nodeBundle(r pki.Role, path string) (f config.File, source string, err error) {
+func (a *app) nodeBundle(r pki.Role, path string, hasIssuers bool) (f config.File, source string, err error) {
 	token := os.Getenv(tokenVariable)
 	if err := os.Unsetenv(tokenVariable); err != nil { // No child inherits it.
 		return f, "", err
@@ -130,6 +147,8 @@ func (a *app) nodeBundle(r pki.Role, path string) (f config.File, source string,
 	case token != "":
 		source = tokenVariable
 		f, err = config.Parse(source, strings.NewReader(token))
+	case hasIssuers:
+		source = "the issuer's bundle"
 	default:
 		err = fmt.Errorf("a %s needs credentials: give --config a bundle from 'stet issue %[1]s', or set %s to its token", r, tokenVariable)
 	}

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Emulated machines on a bridge, for a script that has its own network and mounts. $images is from image.sh, and $work is scratch.
-# Machine N has the address 10.0.2.N, a fresh disk, $work/tests.disk as its second, swap and cgroup v2 alone.
+# Machine N has the address 10.0.2.N, a fresh disk, a copy of $work/tests.disk as its second, swap and cgroup v2 alone.
 : "${images:?}" "${work:?}"
 declare -A qemu_of
 
@@ -36,7 +36,7 @@ power_on() {
   ip link set "tap$1" master machines up
   chroot "$images/root" qemu-system-x86_64 -accel tcg,thread=multi -cpu Haswell-v4 -M q35 -smp 4 -m 4G -nodefaults -display none -no-reboot \
     -serial "file:/var/tmp/console-$1.log" -kernel "/boot/vmlinuz-$2" -initrd "/boot/initrd.img-$2" -append "${arguments[*]}" \
-    -drive file=/mnt/disk,format=raw,if=virtio,snapshot=on -drive file=/var/tmp/tests.disk,format=raw,if=virtio,readonly=on -device virtio-rng-pci \
+    -drive file=/mnt/disk,format=raw,if=virtio,snapshot=on -drive file=/var/tmp/tests.disk,format=raw,if=virtio,snapshot=on -device virtio-rng-pci \
     -nic "tap,ifname=tap$1,script=no,downscript=no,model=virtio-net-pci,mac=52:54:00:00:00:$1" 2>"$work/qemu-$1.log" &
   qemu_of[$1]=$!
   disown

@@ -10,7 +10,8 @@ work=$images/run
 if (($$ != 1)); then
   rm -rf --one-file-system "$work"
   mkdir -p "$work"/{tests,lib}
-  [[ -f $images/disk && $(find "$images/disk" -mtime -7 -newer test/kernels/image.sh) ]] || test/kernels/image.sh "$images"
+  [[ -f $images/disk && $(find "$images/disk" -mtime -7 -newer test/kernels/image.sh) ]] ||
+    test/kernels/image.sh "$images" bubblewrap busybox gcc libc6-dev git make nodejs postgresql python3 redis-server
   cp bin/stet "$work/tests"
   go test -c -ldflags=-s -o "$work/tests" ./internal/{engine,engine/nest,host/cgroup}
   mke2fs -q -t ext4 -d "$work/tests" "$work/tests.disk" 1G >/dev/null

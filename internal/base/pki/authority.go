@@ -40,7 +40,7 @@ const (
 var Roles = []Role{Admin, Monitor, Controller, Worker, Store, Gateway, Egress}
 
 // IsNode reports whether holders of the role are nodes, and not users.
-func (r Role) IsNode() bool { return r != Admin && r != Monitor && r != Joiner }
+func (r Role) IsNode() bool { return r != Admin && r != Monitor && slices.Contains(Roles, r) }
 
 // ServerName returns the DNS name that the certificates of this role, and no
 // others, are valid for.
@@ -109,6 +109,9 @@ func (a *Authority) PEM() []byte { return append(certPEM(a.cert.Raw), keyPEM(a.k
 // CertPEM returns the authority's certificate alone, which is no secret.
 func (a *Authority) CertPEM() []byte { return certPEM(a.cert.Raw) }
 
+// Expires returns the end of the authority's own certificate.
+func (a *Authority) Expires() time.Time { return a.cert.NotAfter }
+
 // Issue creates the identity of one node or user. Stet itself needs no hosts:
 // they are the names and addresses by which other tools, such as curl, will
 // know the node.
@@ -116,10 +119,11 @@ func (a *Authority) Issue(role Role, node string, hosts ...string) (*Identity, e
 	if !slices.Contains(Roles, role) {
 		return nil, fmt.Errorf("unknown role %.80q: use one of %v", role, Roles)
 	}
-	return a.issue(role, node, time.Now().Add(lifetime), hosts...)
+	return a.IssueUntil(role, node, time.Now().Add(lifetime), hosts...)
 }
 
-func (a *Authority) issue(role Role, node string, until time.Time, hosts ...string) (*Identity, error) {
+// IssueUntil is [Authority.Issue] for any role, and for a certificate that expires at until.
+func (a *Authority) IssueUntil(role Role, node string, until time.Time, hosts ...string) (*Identity, error) {
 	if err := CheckNode(node); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 )
 
 // An Identity is one holder's certificate and key, and the authority that it
@@ -19,6 +20,8 @@ type Identity struct {
 	pair      tls.Certificate
 	authority *x509.Certificate
 	revoked   revocations
+	// renewed is nil unless the identity is [Identity.Renewable]. It then holds the pair that is shown.
+	renewed atomic.Pointer[tls.Certificate]
 }
 
 // Parse reads what Identity.PEM wrote. It ignores text around the PEM blocks.
@@ -103,24 +106,13 @@ func (id *Identity) ServerTLS(allowed ...Role) *tls.Config {
 // PublicTLS returns a new configuration for a server that also admits clients
 // without a certificate, and so must check their credentials itself, and call [Identity.CheckPeer].
 func (id *Identity) PublicTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.pair},
-		ClientCAs:    id.Pool(),
-		ClientAuth:   tls.VerifyClientCertIfGiven,
-	}
+	return id.showIn(&tls.Config{MinVersion: tls.VersionTLS13, ClientCAs: id.Pool(), ClientAuth: tls.VerifyClientCertIfGiven})
 }
 
 // ClientTLS returns a new configuration for a client that talks only to
 // servers of the given role, whatever their address.
 func (id *Identity) ClientTLS(peer Role) *tls.Config {
-	return &tls.Config{
-		MinVersion:       tls.VersionTLS13,
-		Certificates:     []tls.Certificate{id.pair},
-		RootCAs:          id.Pool(),
-		ServerName:       peer.ServerName(),
-		VerifyConnection: id.VerifyConnection,
-	}
+	return id.showIn(&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: id.Pool(), ServerName: peer.ServerName(), VerifyConnection: id.VerifyConnection})
 }
 
 // Peer returns who is at the other end of a connection, or empty strings if

@@ -17,7 +17,7 @@ const JoinKeySize = sha256.Size
 
 // Invite creates the identity of a token, which expires at until.
 func (a *Authority) Invite(node string, until time.Time) (*Identity, error) {
-	return a.issue(Joiner, node, until)
+	return a.IssueUntil(Joiner, node, until)
 }
 
 // JoinKey returns the key of the token that has this identity. Secret is the store's secret key, or a controller's.

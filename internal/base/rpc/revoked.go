@@ -22,7 +22,7 @@ func WatchRevocations(ctx context.Context, id *pki.Identity, addresses []string)
 	}
 	defer controllers.Drop()
 	for rest := time.Duration(0); timers.Sleep(ctx, rest) == nil; controllers.Rotate() {
-		list, err := askRevocations(ctx, controllers)
+		list, err := AskRevocations(ctx, controllers)
 		if err != nil {
 			slog.Debug("ask for the revocations", "error", err)
 		}
@@ -31,7 +31,8 @@ func WatchRevocations(ctx context.Context, id *pki.Identity, addresses []string)
 	}
 }
 
-func askRevocations(ctx context.Context, controllers *Controllers) (pki.RevocationList, error) {
+// AskRevocations returns all that one controller refuses.
+func AskRevocations(ctx context.Context, controllers *Controllers) (pki.RevocationList, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, ControllersURL+RevokedPath, nil)

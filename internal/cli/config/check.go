@@ -29,6 +29,7 @@ func (f File) identity(roles ...pki.Role) (*pki.Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, remedy)
 	}
+	id = cmp.Or(f.Renewable, id)
 	if !slices.Contains(roles, id.Role) {
 		return nil, fmt.Errorf("the credentials are those of %s %s: %s", id.Role, id.Node, remedy)
 	}
@@ -88,3 +89,11 @@ func each(key, form string, list []string, valid func(string) bool) error {
 }
 
 func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// CheckIssuers checks the settings of a node that gets its bundle from an issuer.
+func (f File) CheckIssuers() error {
+	if (f.IssuerToken == "") != (f.IssuerCA == "") || (f.IssuerToken == "") == (f.Identity == "") {
+		return errors.New("an issuer needs one proof: give the token from 'stet issue group', or both issuer-token and issuer-ca")
+	}
+	return addresses("issuers", f.Issuers...)
+}

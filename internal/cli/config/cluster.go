@@ -97,6 +97,9 @@ func (c *Cluster) Save(dir string) error {
 	return WritePrivate(filepath.Join(dir, SharedFile), c.Shared.Encode())
 }
 
+// Authority returns the key that signs the cluster's certificates.
+func (c *Cluster) Authority() *pki.Authority { return c.authority }
+
 // OpenCluster reads what Save wrote.
 func OpenCluster(dir string) (*Cluster, error) {
 	if !Exists(dir) {

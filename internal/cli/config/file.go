@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 // The ports that roles use unless told otherwise.
@@ -27,6 +29,7 @@ const (
 	WorkerPort         = 7305
 	GatewayPeerPort    = 7306
 	EgressPort         = 7307
+	IssuerPort         = 7309
 )
 
 // DefaultDir is the cluster's directory when STET_DIR names none.
@@ -53,6 +56,10 @@ type File struct {
 	Controllers     []string          `yaml:"controllers,omitempty" for:"controller egress gateway worker" help:"host:port of each controller"`
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
 	StorePeers      map[string]string `yaml:"store-peers,omitempty" for:"controller store" help:"NAME=host:port on which each founding store meets the others"`
+
+	Issuers     []string `yaml:"issuers,omitempty" for:"controller egress gateway store worker" help:"host:port of each issuer, from which the node gets its own bundle"`
+	IssuerCA    string   `yaml:"issuer-ca,omitempty" for:"controller egress gateway store worker" help:"file with the cluster's ca.pem, beside issuer-token"`
+	IssuerToken string   `yaml:"issuer-token,omitempty" for:"controller egress gateway store worker" help:"file with the token of its Kubernetes service account"`
 
 	Zone    string  `yaml:"zone,omitempty" for:"store worker" help:"name of the zone or rack whose nodes may fail together"`
 	Reserve Percent `yaml:"reserve,omitempty" for:"controller" help:"share of each worker's memory that new actors leave for failovers and drains (default 5%)"`
@@ -122,6 +129,8 @@ type File struct {
 	// Sealed is the encrypted bundle in a token. See [File.Redeem].
 	Sealed string `yaml:"sealed,omitempty"`
 
+	// Renewable, if not nil, is Identity as a running node holds it.
+	Renewable *pki.Identity `yaml:"-"`
 	// issued has the settings that a bundle had before any edit, if they are known. See [File.Inherit].
 	issued *File
 }

@@ -154,7 +154,8 @@ func (f File) S3() blob.Config {
 func (f File) nodeS3(id *pki.Identity) blob.Config {
 	c := f.S3()
 	c.IDFile, c.Verify = filepath.Join(f.dir(id), "store-id"), id.VerifyConnection
-	c.Certificates = id.ClientTLS(pki.Store).Certificates
+	shown := id.ClientTLS(pki.Store)
+	c.Certificates, c.GetCertificate = shown.Certificates, shown.GetClientCertificate
 	return c
 }
 

@@ -71,7 +71,7 @@ func Handler(c Config) http.Handler {
 	allow(api.ControlServiceAdmitLabelProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(request.ClockPath, leader, pki.Controller)
-	allow(rpc.RevokedPath, c.Revoked, pki.Egress, pki.Gateway)
+	allow(rpc.RevokedPath, c.Revoked, pki.Egress, pki.Gateway, pki.Issuer)
 	allow(rpc.EndedPattern, serveEnded(c.Repo), pki.Egress)
 	allow(rpc.SweepPattern, serveSweep(c.Repo), pki.Worker)
 	allow(peer.ReachPath, c.Reach, pki.Controller)

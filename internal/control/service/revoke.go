@@ -19,8 +19,8 @@ import (
 // Revoke implements the API.
 func (svc nodeService) Revoke(ctx context.Context, req *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
 	role, name := pki.Role(req.Msg.Role), req.Msg.Name
-	if !slices.Contains(pki.Roles, role) {
-		return nil, rpc.Errorf(connect.CodeInvalidArgument, "unknown role %.80q: use one of %v", role, pki.Roles)
+	if roles := append(slices.Clip(pki.Roles), pki.Group); !slices.Contains(roles, role) {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "unknown role %.80q: use one of %v", role, roles)
 	}
 	if err := pki.CheckNode(name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -42,6 +42,7 @@ var (
 	instancesMetric = monitor.New("stet_worker_instances", "Instances in each state of their life.", "state")
 	storeAwayMetric = monitor.New("stet_worker_store_unreachable", "1 if the worker's last read of the store failed.")
 	stalledMetric   = monitor.New("stet_worker_disk_stalled_seconds", "For how long its disk has finished no write; 0 under 5 s.")
+	expiryMetric    = monitor.New("stet_worker_certificate_expiry_timestamp_seconds", "When its certificate ends, unless it is renewed.")
 	freeMetric      = monitor.New("stet_worker_memory_free_bytes", "Memory left for further actors.")
 )
 
@@ -55,6 +56,7 @@ func newPauses() prometheus.Histogram {
 func (w statusService) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
 	report(stalledMetric, w.health.Load().stalled.Seconds())
+	report(expiryMetric, float64(w.Identity.Expires().Unix()))
 	report(freeMetric, float64(w.memory.Load().free))
 	w.mu.Lock()
 	census := w.lives.node.Census()

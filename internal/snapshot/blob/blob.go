@@ -97,6 +97,8 @@ type Config struct {
 	Verify func(tls.ConnectionState) error `json:"-"`
 	// Certificates are shown to a server that asks for one.
 	Certificates []tls.Certificate `json:"-"`
+	// GetCertificate, if not nil, takes their place. It is for one that is renewed.
+	GetCertificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error) `json:"-"`
 	// IdleConns, if more than the default, is how many unused connections to each endpoint are kept.
 	IdleConns int `json:"-"`
 	// Detour, if not nil, is asked for each new connection. Unless it is taken, that is made directly.

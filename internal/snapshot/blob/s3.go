@@ -63,7 +63,7 @@ func NewS3(cfg Config) (Store, error) {
 		return nil, errors.New("the store needs an endpoint and a bucket")
 	}
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: cfg.Certificates, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
-	tlsConfig.VerifyConnection = cfg.Verify
+	tlsConfig.VerifyConnection, tlsConfig.GetClientCertificate = cfg.Verify, cfg.GetCertificate
 	if cfg.CA != "" {
 		tlsConfig.RootCAs = x509.NewCertPool()
 		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(cfg.CA)) {
