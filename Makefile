@@ -29,7 +29,7 @@ demo: setup build
 
 # Most packages start processes of their own, so each gets about four cores. Vetting is left to lint.
 TEST := $(ROOT) env "STET_BINARY=$(CURDIR)/bin/stet" go test -count 1 -vet=off -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
-LONG := ./test/e2e ./test/check ./test/clustertest ./test/sim ./test/fidelity/... ./test/manual ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
+LONG := ./test/e2e ./test/check ./test/clustertest ./test/sim ./test/fidelity/... ./test/manual ./test/kubernetes ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
 # Of the long suites, these tests of the main job are in the usual run.
 MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster|ChainOfFiftyIncrementsEqualsAFullCopy|RandomOperationsMatchTheirModel|FailedCutsLoseNoPage)'
 

@@ -19,6 +19,7 @@ install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*
 install -Dm644 -t "$share/doc/stet" README.md CHANGELOG.md
 install -Dm644 -t "$share/doc/stet/docs" docs/*
 install -Dm644 -t "$share/doc/stet/deploy" deploy/*.yaml
+cp -r deploy/helm "$share/doc/stet/deploy"
 # Whatever a packaged page links to is packaged too, until no link is left that leads nowhere.
 linked() {
   find "$share/doc/stet" -name '*.md' -printf '%P\n' | while read -r page; do

@@ -38,6 +38,7 @@ start_kubernetes() {
 
 # add_node N LABELS joins a machine that has been powered on.
 add_node() {
+  ip route add "10.244.$1.0/24" via "10.0.2.$1"
   within 600 on "$1" true
   on "$1" 'cat >/etc/kubeconfig' <"$KUBECONFIG"
   on "$1" "n=$1 labels=$2 bash -e" <<'END'
