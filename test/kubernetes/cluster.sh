@@ -69,12 +69,14 @@ cgroupDriver: systemd
 clusterDNS: [10.0.2.1]
 clusterDomain: cluster.local
 runtimeRequestTimeout: 5m
+localStorageCapacityIsolation: false
 authentication: {anonymous: {enabled: true}, webhook: {enabled: false}}
 authorization: {mode: AlwaysAllow}
 CONFIG
 systemctl restart containerd
-systemd-run -q -u kubelet -p Restart=always /mnt/kubelet --config /etc/kubelet.yaml --kubeconfig /etc/kubeconfig --hostname-override "node-$n" --node-ip "10.0.2.$n" --node-labels "$labels"
-systemd-run -q -u kube-proxy -p Restart=always /mnt/kube-proxy --kubeconfig /etc/kubeconfig --hostname-override "node-$n" --proxy-mode nftables
+systemd-run -q -u kubelet -p Restart=always -E GOMAXPROCS=1 /mnt/kubelet --config /etc/kubelet.yaml --kubeconfig /etc/kubeconfig --housekeeping-interval 1m \
+  --hostname-override "node-$n" --node-ip "10.0.2.$n" --node-labels "$labels"
+systemd-run -q -u kube-proxy -p Restart=always -E GOMAXPROCS=1 /mnt/kube-proxy --kubeconfig /etc/kubeconfig --hostname-override "node-$n" --proxy-mode nftables
 END
   within 600 kubectl wait --for condition=Ready "node/node-$1" &>/dev/null
 }

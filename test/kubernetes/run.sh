@@ -5,7 +5,8 @@
 # STET_KUBERNETES names the directory that keeps the nodes' image for a week, and the last run's logs.
 # shellcheck source-path=SCRIPTDIR
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+self=$(realpath "$0")
+cd "$(dirname "$self")/../.."
 images=$(realpath -m "${STET_KUBERNETES:-/var/cache/stet-kubernetes}")
 work=$images/run
 if (($$ != 1)); then
@@ -14,7 +15,7 @@ if (($$ != 1)); then
   test/kubernetes/build.sh "$images"
   cp bin/stet "$work"
   trap 'rm -rf "$work"/{tests.disk,stet,etcd,s3}' EXIT
-  unshare --net --pid --mount-proc --fork --kill-child test/kubernetes/run.sh "$@" # Its end is that of all that it has started.
+  unshare --net --pid --mount-proc --fork --kill-child "$self" "$@" # Its end is that of all that it has started.
   exit
 fi
 . test/kernels/machines.sh
