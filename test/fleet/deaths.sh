@@ -10,7 +10,7 @@
 #
 # A worker dies by dropping all that it sends on Stet's ports. It returns 25 s later, when its actors have gone.
 set -euo pipefail
-: "${ACTORS:=216}" "${BURSTING:=9}" "${HOT_FILES:=5120}" "${DEATHS:=10}" "${PERIOD:=45}" "${WARM_UP:=240}" "${WORKER_FLAGS:=}"
+: "${ACTORS:=144}" "${BURSTING:=6}" "${HOT_FILES:=5120}" "${DEATHS:=12}" "${PERIOD:=35}" "${WARM_UP:=130}" "${WORKER_FLAGS:=}"
 verb=$1 dir=$(realpath "$2")
 unset STET_CONFIG STET_API_KEY STET_API_URL STET_CA
 export STET_DIR=$dir/cluster
@@ -26,7 +26,7 @@ if [[ $verb == plan ]]; then
 fi
 
 host=$3 first=$(($4 + WARM_UP)) results=$5
-end=$((first + DEATHS * PERIOD + 60))
+end=$((first + DEATHS * PERIOD + 100))
 read -r _ role number < <(awk -v host="$host" '$1 == host' "$dir/machines")
 mapfile -t workers < <(awk '$2 == "worker" { print "worker-" $3 }' "$dir/machines")
 data=$(mktemp -d /var/tmp/stet-deaths-XXXXXX)
@@ -70,8 +70,8 @@ controller)
     ((EPOCHSECONDS < first))
     sleep 1
   done
-  "$dir/fleet" --admin "$STET_DIR/admin.yaml" --languages c,node,python --actors "$ACTORS" --bursting "$BURSTING" --files 200 --hot-files "$HOT_FILES" \
+  SSL_CERT_FILE=$STET_DIR/ca.pem "$dir/fleet" --admin "$STET_DIR/admin.yaml" --languages c,node,python --actors "$ACTORS" --bursting "$BURSTING" --files 200 --hot-files "$HOT_FILES" \
     --deaths "$DEATHS" --period "${PERIOD}s" --record "$results/failovers" deaths "$first" "${workers[@]}" >"$results/figures" 2>"$results/fleet.out"
   ;;
 esac
-sleep_until "$end"
+[[ $role == controller ]] || sleep_until "$end"

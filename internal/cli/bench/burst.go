@@ -89,7 +89,7 @@ func (a *Agent) awaitBurst(ctx context.Context, count int) (time.Time, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, recoveryLimit, fmt.Errorf("burst %d of %s has not ended", count, a.Name))
 	defer cancel()
 	for {
-		report, err := a.Status(ctx)
+		report, err := a.statusThroughFailover(ctx)
 		if err != nil || report.Bursts >= count {
 			return time.UnixMilli(report.BurstEndMs), errors.Join(err, context.Cause(ctx))
 		}
