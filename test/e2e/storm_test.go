@@ -272,24 +272,34 @@ func TestTheReserveIsKeptForFailovers(t *testing.T) {
 	c.awaitReplacements()
 }
 
-// One cluster has both, as each sign must last for a minute.
-func TestActorsLeaveAWorkerThatIsTooHotOrDoesNotSaveThem(t *testing.T) {
+// Its interval is the shortest that gets no follower, whose cuts would keep it young.
+func TestAnActorLeavesAWorkerThatDoesNotSaveIt(t *testing.T) {
 	c := startCriers(t, "--workers", "4", "--lease", "5s")
-	configure(t, c.Cluster, "worker-2", "bandwidth: "+starved)
-	unsaved := c.add("worker-2", 256, "--interval", "1s")
+	configure(t, c.Cluster, "worker-2", "bandwidth: 1000")
+	unsaved := c.add("worker-2", 256, "--interval", "121s")
+	c.await(func(_ string, last cry) bool { return last.turn > 100 })
+	c.Run("checkpoint", unsaved)
+	c.Run("checkpoint", unsaved) // The first is free, and this one leaves it in debt.
+	for _, least := range []int64{80_000, 160_000} {
+		c.Eventually(func() error {
+			if age := c.Inspect(unsaved).CheckpointAgeMS; age < least {
+				return fmt.Errorf("its age is %d ms", age)
+			}
+			return nil
+		})
+	}
+	c.await(func(_ string, last cry) bool { return last.epoch == 2 })
+	c.expectNoLoss()
+}
+
+func TestOneOfFiveHotActorsLeavesItsWorker(t *testing.T) {
+	c := startCriers(t, "--workers", "3", "--lease", "5s")
 	for range 5 {
 		c.add("worker-1", 3*hotKiB, "--interval", "1s")
 	}
 	c.Eventually(func() error {
-		if age := c.Inspect(unsaved).CheckpointAgeMS; age < 40_000 {
-			return fmt.Errorf("its age is %d ms", age)
-		}
-		return nil
-	})
-	c.await(func(name string, last cry) bool { return name != unsaved || last.epoch == 2 })
-	c.Eventually(func() error {
 		last, _ := c.heard()
-		if maps.DeleteFunc(last, func(name string, last cry) bool { return name == unsaved || last.epoch > 1 }); len(last) != 4 {
+		if maps.DeleteFunc(last, func(_ string, last cry) bool { return last.epoch > 1 }); len(last) != 4 {
 			return fmt.Errorf("%d of five hot actors have stayed", len(last))
 		}
 		return nil

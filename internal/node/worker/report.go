@@ -74,17 +74,21 @@ func (u *usage) weigh(s actor.Status) int64 {
 // hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
 const hotRate = 10 << 20
 
+// hiccup is the age up to which any actor's last commit may be behind its follower's cut.
+const hiccup = 3 * time.Second
+
 // starvation is how long an actor waits for pages, on a worker that cannot reach the store, before it is better off rolled back.
 const starvation = 10 * time.Second
 
 // heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
 // It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
-// So is one whose follower is ahead of the store, unless that is billed, where every actor's is.
+// So is one whose follower has been ahead of the store for longer than a hiccup, unless that is billed, where every actor's is.
 func (u *usage) heat(s actor.Status, interval time.Duration, billed bool) (hot, known bool) {
 	if u.checkpoints == 0 || s.Cuts == u.checkpoints {
 		return false, false
 	}
-	return s.CutHolder != "" && !billed || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
+	behind := s.CutHolder != "" && time.Since(s.CutAt) > hiccup
+	return behind && !billed || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
 }
 
 // An actor is busy from when it changes busyRate bytes a second, on average over about busySamples seconds, until it changes half as many.
