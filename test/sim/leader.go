@@ -331,6 +331,17 @@ func (l *leader) command(c placement.Command) {
 			}
 			return true
 		})
+	case placement.Probe:
+		w := s.byName[c.Address]
+		call(s, &l.process, nil, func() time.Duration { return w.ControllersCutUntil }, 300*time.Millisecond,
+			func(reply func(bool)) {
+				if !w.run.dead {
+					reply(true)
+				}
+			},
+			func(_, ok bool) {
+				done(placement.Result{Outcome: map[bool]placement.Outcome{true: placement.Done, false: placement.Unanswered}[ok]})
+			})
 	case placement.Sweep:
 		if s.leader == l && s.removed[c.ID] == l && len(s.Running(c.ID)) > 0 {
 			s.violate("%s is removed, and runs on %v", c.ID, s.Running(c.ID))

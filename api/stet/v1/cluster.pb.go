@@ -688,8 +688,10 @@ type Report struct {
 	// The actors that may run here although their heads name an earlier lease. They are not given away while this one lasts.
 	Kept []string `protobuf:"bytes,63,rep,name=kept,proto3" json:"kept,omitempty"`
 	// If not 0, `instances` has only those that have changed since this version, and `gone` names those that have left it. The other lists are whole.
-	Since         uint64   `protobuf:"varint,140,opt,name=since,proto3" json:"since,omitempty"`
-	Gone          []string `protobuf:"bytes,141,rep,name=gone,proto3" json:"gone,omitempty"`
+	Since uint64   `protobuf:"varint,140,opt,name=since,proto3" json:"since,omitempty"`
+	Gone  []string `protobuf:"bytes,141,rep,name=gone,proto3" json:"gone,omitempty"`
+	// The actors of which it has a provisional cut. A report with `since` leaves them out.
+	Held          []string `protobuf:"bytes,150,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *Report) GetSince() uint64 {
 func (x *Report) GetGone() []string {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *Report) GetHeld() []string {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -3338,7 +3347,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xf7\b\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\x8c\t\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3352,7 +3361,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
 	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
-	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x1a\xc2\x03\n" +
+	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12\x13\n" +
+	"\x04held\x18\x96\x01 \x03(\tR\x04held\x1a\xc2\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +

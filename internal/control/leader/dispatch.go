@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,7 +43,9 @@ type dispatcher struct{ t *Term }
 func (d dispatcher) command(ctx context.Context, c placement.Command) {
 	var r placement.Result
 	began := time.Now()
-	if c.Address != "" {
+	if c.Kind == placement.Probe {
+		r = probe(ctx, c.Address)
+	} else if c.Address != "" {
 		if r = d.commandWorker(ctx, c); r.Outcome == placement.Unanswered {
 			r = d.commandWorker(ctx, c) // The first may have met a connection from before a reboot.
 		}
@@ -58,6 +61,19 @@ func (d dispatcher) command(ctx context.Context, c placement.Command) {
 			d.t.sched.Done(now, c.ID, c.Token, r)
 		}
 	})
+}
+
+// probeTimeout is what a worker that is dead adds to the failover of an actor whose cut it had.
+const probeTimeout = 300 * time.Millisecond
+
+// probe needs nothing of the worker's process but its listening socket.
+func probe(ctx context.Context, address string) placement.Result {
+	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return placement.Result{Outcome: placement.Unanswered, Error: err.Error()}
+	}
+	conn.Close()
+	return placement.Result{}
 }
 
 func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) placement.Result {
@@ -112,7 +128,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
 		return nil
 	}
-	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Since: r.Since, Gone: r.Gone}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Held: r.Held, Since: r.Since, Gone: r.Gone}
 	for _, in := range r.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: in.Id, Epoch: in.Epoch, Cut: string(in.Cut), To: lease.Owner{Node: in.To.GetNode(), Lease: in.To.GetLease()}})
 	}

@@ -20,6 +20,8 @@ const (
 	Start Kind = "start"
 	// Salvage takes the head as a Start does, commits the provisional cut that the worker has, and leaves the head to nobody.
 	Salvage Kind = "salvage"
+	// Probe is done if the worker's host accepts a connection for it, even though its process does not answer.
+	Probe Kind = "probe"
 	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
 	// With no instance, it gives up a head that names the worker. With a Restart, it first tries that one's program.
 	Stop Kind = "stop"
@@ -98,11 +100,13 @@ type Command struct {
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
-	memory, disk   int64
-	hot, trial     bool
-	needs          string
-	slots          []int
-	sent           time.Duration
+	// probed is the worker that a Probe is for.
+	probed       *node
+	memory, disk int64
+	hot, trial   bool
+	needs        string
+	slots        []int
+	sent         time.Duration
 }
 
 // An Outcome is how a command ended.
@@ -241,6 +245,10 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 		return
 	}
 	c := s.finish(a)
+	if c.Kind == Probe {
+		s.failovers.probed(c, r.Outcome)
+		return
+	}
 	a.failover.cutWait.take(now, c, r.Outcome)
 	if r.Outcome != Unanswered {
 		delete(s.unseen, a)

@@ -51,7 +51,8 @@ type node struct {
 	// slots counts the actors that may have each slot, of those that run here or are on their way.
 	slots map[int]int
 	// left holds the actors that a drain took from it and that do not run yet.
-	left actorSet
+	left  actorSet
+	probe probe
 	// cuts holds the actors whose newest provisional cut it has. It was last heard without a cordon at undrainedAt.
 	cuts        actorSet
 	undrainedAt time.Duration

@@ -39,6 +39,7 @@ func (s *Scheduler) reconcile(a *actor) {
 		if overdue := c.sent + lagAfter + adoptionTime; s.now < overdue {
 			s.timers.Set(a, overdue)
 		} else {
+			a.failover.cutWait.overdue()
 			s.abandon(a)
 		}
 	}
@@ -301,6 +302,8 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 		s.failovers.awaitHolder(a)
 	case t.node.StoreAway:
 		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
+	case (s.wantsRest(a) || t.node.Cordoned) && s.failovers.adopts(a, t, h):
+		s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: t.owner, worker: t})
 	case s.wantsRest(a) || t.node.evicting():
 		s.send(a, Command{Kind: Stop, Epoch: h.Epoch, worker: t})
 	case s.now < a.startedAt+leastLife && a.leaving == nil:

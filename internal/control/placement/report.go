@@ -24,6 +24,8 @@ type Report struct {
 	Spent []Instance
 	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
 	Standbys []Instance
+	// Held has the IDs of the actors of which it has a provisional cut. Only a whole report has them.
+	Held []string
 	// Stuck lists those of Instances that will not run again, and have long been waiting for their last commits.
 	Stuck []Stuck
 	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
@@ -111,6 +113,7 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 		t.node.weigh(&t.instances[i])
 	}
 	s.setKept(t, r.Kept)
+	s.failovers.noteHeld(t.node, r.Held)
 	t.spent, t.anyStuck = make(map[string]Instance, len(r.Spent)), len(r.Stuck) > 0
 	for _, in := range r.Spent {
 		t.spent[in.ID] = in

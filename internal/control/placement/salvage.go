@@ -15,6 +15,8 @@ const (
 	// A holder without a cut refuses a Salvage just as one does whose lease has lapsed for a moment, or whose head has changed.
 	// So a refusal is believed only after cutRefusals.
 	cutRefusals = 3
+	// A holder without a lease that has answered a Probe counts as alive for probeLife.
+	probeLife = time.Second
 )
 
 // lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere.
@@ -56,10 +58,37 @@ func (fo *failovers) cutHolder(a *actor) *node {
 	if n == nil && a.hot {
 		n = fo.s.nodes[a.Follower]
 	}
-	if n == nil || len(n.tenures) == 0 || n.Stalled >= expelAfter || a.failover.cutWait.over() {
+	if n == nil || fo.gone(n) || n.Stalled >= expelAfter || a.failover.cutWait.over() {
 		return nil
 	}
 	return n
+}
+
+// A probe is the outcome of the last Probe of a worker. The zero value is none.
+type probe struct {
+	at       time.Duration
+	answered bool
+	// after is the worker's last lease before it.
+	after *tenure
+}
+
+// gone reports whether a worker is taken for dead. One without a lease may only have stalled, which a Probe shows, but not when a zone is lost.
+func (fo *failovers) gone(n *node) bool {
+	return len(n.tenures) == 0 && (n.Address == "" || fo.s.Storm() || n.probe.at != 0 && n.probe.after == n.current && !n.probe.answered)
+}
+
+// probed takes the outcome of an actor's Probe.
+func (fo *failovers) probed(c *Command, outcome Outcome) {
+	c.probed.probe = probe{at: fo.s.now, answered: outcome == Done, after: c.probed.current}
+}
+
+// noteHeld takes a worker's word for the actors of which it has a cut. That counts only if no owner has told this leader or the index.
+func (fo *failovers) noteHeld(n *node, ids []string) {
+	for _, id := range ids {
+		if a := fo.s.find(id); a.at == nil && a.CutHolder == "" {
+			a.CutHolder = n.Name
+		}
+	}
 }
 
 // canCommit reports whether a worker is in a state to commit a cut now.
@@ -77,6 +106,8 @@ func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 	}
 	a.failover.cutWait.roundBegan = fo.s.now
 	switch {
+	case len(n.tenures) == 0 && (n.probe.at == 0 || fo.s.now > n.probe.at+probeLife):
+		fo.s.send(a, Command{Kind: Probe, Address: n.Address, probed: n})
 	case !fo.canCommit(n):
 		fo.awaitHolder(a)
 	case n == to:
@@ -86,6 +117,11 @@ func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 		fo.s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: n.current.owner, worker: n.current})
 	}
 	return true
+}
+
+// adopts reports whether h names the holder of the actor's cut under the lease t, and that has yet to commit the cut.
+func (fo *failovers) adopts(a *actor, t *tenure, h *Head) bool {
+	return h.LastHeard != "" && h.LastHeard != t.node.Name && fo.cutHolder(a) == t.node
 }
 
 // awaitHolder begins a round of the wait for the holder of an actor's cut.
@@ -109,6 +145,9 @@ type cutWait struct {
 func (w *cutWait) over() bool {
 	return w.salvaged || w.charged >= cutPatience || w.refusals >= cutRefusals
 }
+
+// overdue notes a Salvage that has outlasted its worker's deadline, which only an outage of the store extends.
+func (w *cutWait) overdue() { w.roundBegan, w.refusals = 0, w.refusals+1 }
 
 // take notes the outcome of one of the actor's commands.
 func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {

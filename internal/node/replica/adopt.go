@@ -97,6 +97,18 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	return missing, err
 }
 
+// Held returns the IDs of the actors of which the set has a provisional cut.
+func (s *Set) Held() (ids []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.copies {
+		if c.HoldsCut() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.
 func (s *Set) Provisional(head heads.Head) heads.Provisional {
 	s.mu.Lock()

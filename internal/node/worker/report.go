@@ -116,6 +116,8 @@ func (w *worker) reportLocked() *v1.Report {
 	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon, Kept: state.Kept}
 	if changed, gone, ok := w.changes.Since(w.known, state.Running); ok && len(state.Kept) == 0 {
 		state.Running, report.Gone, report.Since = changed, gone, w.known
+	} else if host := w.actors(); host != nil {
+		report.Held = host.Replicas().Held()
 	}
 	for _, s := range state.Stuck {
 		stuck := &v1.Report_Stuck{Id: s.ID, Epoch: s.Epoch, To: &v1.Owner{Node: s.To.Node, Lease: s.To.Lease}}
