@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
 )
@@ -17,7 +18,7 @@ type trouble struct {
 }
 
 var holderTroubles = map[string]trouble{
-	"it stalls":              {3 * time.Second, func(_ *Sim, w *Worker, d time.Duration) { w.Pause(d) }},
+	"it stalls":              {12 * time.Second, func(_ *Sim, w *Worker, d time.Duration) { w.Pause(d) }},
 	"it is cut off":          {3 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.ControllersCutUntil, w.StoreCutUntil = s.now+d, s.now+d }},
 	"it has no controller":   {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.ControllersCutUntil = s.now + d }},
 	"it has no store":        {10 * time.Second, func(s *Sim, w *Worker, d time.Duration) { w.StoreCutUntil = s.now + d }},
@@ -162,6 +163,49 @@ func TestAFollowerThatAloneLosesTheStoreInItsAdoptionLeavesAnActorItsMinute(t *t
 				}
 			}
 		})
+	}
+}
+
+func TestAFollowerThatStallsBeyondItsLeaseKeepsItsCut(t *testing.T) {
+	s, owner, holder := streaming(1)
+	s.Run(time.Second)
+	owner.Kill()
+	holder.Pause(lease.TTL + 2*time.Second)
+	s.Run(time.Minute)
+	if s.Adoptions != 1 {
+		t.Errorf("the cut that %s had is lost", holder.Name)
+	}
+}
+
+func TestALostIndexCostsNoFollowersCut(t *testing.T) {
+	s, owner, holder := streaming(1)
+	s.Run(time.Second)
+	owner.Kill()
+	holder.Memory = ActorMemory / 2 // The holder is then not chosen to run the actor.
+	s.LoseIndex()
+	s.Elect(0)
+	s.Run(2 * time.Minute)
+	if checkSettled(t, s, 1); s.Adoptions != 1 {
+		t.Errorf("the cut that %s had is lost", holder.Name)
+	}
+}
+
+func TestAStoreThatFlapsCostsNoFollowersCut(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		s, owner, holder := streaming(seed)
+		s.Run(time.Second)
+		owner.Kill()
+		holderRoles[seed%4](s, holder)
+		for range 8 {
+			outage := between(r, time.Second, 12*time.Second)
+			s.StoreDownUntil = s.now + outage
+			s.Run(outage + between(r, 50*time.Millisecond, 2*time.Second))
+		}
+		s.Run(time.Minute)
+		if s.Adoptions != 1 {
+			t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+		}
 	}
 }
 

@@ -23,11 +23,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		plant.Expect(t, bug.name, plant.Edit{File: dir + bug.file, Old: bug.old, New: bug.new}, "NeverTwo|AMove|ACopy", bug.caught)
 	}
-	for name, edit := range map[string]plant.Edit{
-		"a fallback while the adoption may land": {File: dir + "adopt.go", Old: "a.retry(began, a.commit)", New: "_, a.settled = began, &a.claimed"},
-		"an adoption without its upload":         {File: dir + "adopt.go", Old: "a.stored = r.Provisional", New: "a.stored = a.cut"},
+	const rule = "internal/snapshot/heads/provisional.go"
+	for _, bug := range []struct{ name, file, old, new, run, caught string }{
+		{"a hearing before the commit", dir + "adopt.go", "		a.become(Unheard)\n", "a.become(Unheard); a.settled = cmp.Or(a.settled, &a.claimed); a.hear()\n", "RunsAtOnce", "is heard, and"},
+		{"a hearing after the deadline", dir + "adopt.go", " && a.settled.Has(a.stored.Kept)", "", "MissesItsDeadline", "is heard, and"},
+		{"a fallback while the commit may land", dir + "adopt.go", "		default:\n			a.forgo()", "default: a.settled = &a.claimed", "CommitIsLate", "and its head names|a later instance has been heard"},
+		{"an adoption without its upload", dir + "adopt.go", "a.stored = r.Provisional", "a.stored = a.cut", "RunsAtOnce", "was not stored"},
+		{"an unheard exit", dir + "life.go", "	case l.adoption != nil:", "case l.state == Unheard && l.exit != nil: l.recordExit(); case l.adoption != nil:", "EachStepOfATakeover/exits", "is unheard, and is told"},
+		{"an unheard instance is reported", dir + "life.go", "s >= Running", "s >= Unheard", "RunsAtOnce", "is unheard, and is reported"},
+		{"a claim voids the cut", dir + "adopt.go", "claim.Unheard = true", "", "IsCutShort", "is lost"},
+		{"an adoption over a later commit", rule, "k.Cut.Sequence < p.Cut.Sequence", "true", "OrderOfCuts", "over a newer generation"},
+		{"a commit voids the cut", rule, " || k.Cut.Epoch == p.Epoch && k.Cut.Sequence < p.Cut.Sequence", "", "OrderOfCuts", "0 cuts are adopted"},
+		{"an adoption after another instance", rule, " && h.LastHeard() == Instance{p.Node, p.Epoch}", "", "IgnoresACut", "a later instance has been heard"},
 	} {
-		plant.Expect(t, name, edit, "Adoption", "a provisional cut of|and its head names")
+		plant.Expect(t, bug.name, plant.Edit{File: bug.file, Old: bug.old, New: bug.new}, bug.run, bug.caught)
 	}
 	const amongFaults, ages, rates = "SavesAmong", "NothingBut", "RatesOfCommits"
 	for _, bug := range []struct{ name, file, old, new, test, caught string }{

@@ -104,7 +104,7 @@ var adoptionFaults = map[string]func(s *Sim, follower *Worker){
 
 func TestAFaultAtEachStepOfAnAdoption(t *testing.T) {
 	for name, fault := range adoptionFaults {
-		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw} {
+		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Upload, life.Adopt, life.Thaw, life.Hear} {
 			t.Run(name+" in "+string(kind), func(t *testing.T) {
 				for seed := range *seeds / 5 {
 					s, owner, follower := streaming(seed)

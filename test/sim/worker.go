@@ -269,7 +269,7 @@ func (w *Worker) AskOutside(id string) {
 // Exit ends an actor's program.
 func (w *Worker) Exit(id string) {
 	w.tell(id, func(r *run, in *instance) {
-		if in.live() {
+		if in.live() || in.unheard {
 			r.life.Exited(w.clock(), id, 0)
 		}
 	})
@@ -309,6 +309,9 @@ func (r *run) changed() {
 var heats = map[bool]*bool{false: new(false), true: new(true)}
 
 func (r *run) describe(e life.Epoch) placement.Instance {
+	if r.instances[e.ID].unheard {
+		r.sim.violate("%s is unheard, and is reported", e.ID)
+	}
 	return placement.Instance{
 		ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: heats[r.sim.Hot != nil && r.sim.Hot(e.ID)], Starved: r.instances[e.ID].starved(),
 		Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
