@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +90,39 @@ func TestACutThatItsOwnerHasNotReportedIsCommitted(t *testing.T) {
 	s.Run(time.Minute)
 	if checkSettled(t, s, 1); s.Adoptions != 1 {
 		t.Errorf("the cut that %s had is lost", holder.Name)
+	}
+}
+
+// The leader has named another follower, which the owner has yet to hear of.
+func TestAFirstCutThatOnlyItsHolderReportsIsCommitted(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, owner, named := streaming(seed)
+		holder := s.Workers[slices.IndexFunc(s.Workers, func(w *Worker) bool { return w != owner && w != named })]
+		owner.Checkpoint("a0")
+		owner.instances["a0"].cutHolder = ""
+		owner.run.changed()
+		s.Run(time.Second)
+		owner.ControllersCutUntil = s.now + time.Hour
+		owner.Stream("a0", holder)
+		s.Run(10 * time.Millisecond)
+		owner.Kill()
+		s.Run(time.Minute)
+		if checkSettled(t, s, seed); s.Adoptions != 1 {
+			t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+		}
+	}
+}
+
+func TestALateOfferCostsNoAdoption(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, holder := adopting(t, seed, seed%4, life.Claim)
+		old := holder.run.cuts["a0"]
+		late := s.newProvisional(old.Node, old.Epoch, s.heads["a0"].stored("a0"), nil)
+		holder.run.take("a0", late)
+		s.Run(20 * time.Second)
+		if checkSettled(t, s, seed); s.heads["a0"].manifest.Key != late.Manifest.Key {
+			t.Fatalf("seed %d: the cut that %s had is lost", seed, holder.Name)
+		}
 	}
 }
 

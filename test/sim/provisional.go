@@ -49,10 +49,18 @@ func (w *Worker) Stream(id string, follower *Worker) {
 			return
 		}
 		cut := s.newProvisional(w.Name, in.epoch, h, nil)
-		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.cuts[id] = cut })
+		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.take(id, cut) })
 		in.cutHolder = follower.Name
 		r.changed()
 	})
+}
+
+// take keeps a cut in place of the last.
+func (r *run) take(id string, cut heads.Provisional) {
+	before := r.cuts[id]
+	if r.cuts[id] = cut; before.Epoch != cut.Epoch {
+		r.changed()
+	}
 }
 
 // read leaves it to the state machine to judge the provisional cut.
@@ -70,7 +78,7 @@ func (t *task) read() {
 func (t *task) upload() {
 	t.later(uploadTime, func() {
 		t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload, which the store takes only from the owner.
-			if !ok || h.Owner.Node != t.Name {
+			if !ok || h.Owner.Node != t.Name || t.cuts[t.ID].Manifest != t.Cut.Manifest {
 				t.fail(errTimeout)
 				return
 			}

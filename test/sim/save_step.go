@@ -142,7 +142,7 @@ func (sv *saver) deliver() {
 	call(s, &sv.process, &to.process, func() time.Duration { return max(sv.isolatedUntil(), follower.isolatedUntil()) }, 10*time.Second,
 		func(reply func(bool)) {
 			if old := to.cuts[in.id]; !follower.RefusesCuts && (old.Epoch != cut.Epoch || old.Cut.Sequence < cut.Cut.Sequence) {
-				to.cuts[in.id] = cut
+				to.take(in.id, cut)
 			}
 			reply(!follower.RefusesCuts)
 		},

@@ -336,8 +336,9 @@ func (r *run) report() *placement.Report {
 	r.version = r.changes.Note(r.version, state.Running, r.describe)
 	if changed, gone, ok := r.changes.Since(r.known, state.Running); ok && len(state.Kept) == 0 {
 		state.Running, report.Gone, report.Since = changed, gone, r.known
-	} else {
-		report.Held = slices.Sorted(maps.Keys(r.cuts))
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.cuts)) {
+		report.Held = append(report.Held, placement.Instance{ID: id, Epoch: r.cuts[id].Epoch})
 	}
 	report.Version = r.version
 	for _, e := range state.Running {

@@ -690,8 +690,8 @@ type Report struct {
 	// If not 0, `instances` has only those that have changed since this version, and `gone` names those that have left it. The other lists are whole.
 	Since uint64   `protobuf:"varint,140,opt,name=since,proto3" json:"since,omitempty"`
 	Gone  []string `protobuf:"bytes,141,rep,name=gone,proto3" json:"gone,omitempty"`
-	// The actors of which it has a provisional cut. A report with `since` leaves them out.
-	Held          []string `protobuf:"bytes,150,rep,name=held,proto3" json:"held,omitempty"`
+	// The instances elsewhere of which it has a provisional cut, in the order of their ids.
+	Held          []*Report_Instance `protobuf:"bytes,150,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,7 +817,7 @@ func (x *Report) GetGone() []string {
 	return nil
 }
 
-func (x *Report) GetHeld() []string {
+func (x *Report) GetHeld() []*Report_Instance {
 	if x != nil {
 		return x.Held
 	}
@@ -3347,7 +3347,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\x8c\t\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xa6\t\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3361,8 +3361,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x12\x12\n" +
 	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
-	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12\x13\n" +
-	"\x04held\x18\x96\x01 \x03(\tR\x04held\x1a\xc2\x03\n" +
+	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12-\n" +
+	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x1a\xc2\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -3666,70 +3666,71 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	44, // 6: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
 	43, // 7: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
 	45, // 8: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
-	2,  // 9: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 10: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	46, // 11: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
-	1,  // 12: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	7,  // 13: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	48, // 14: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	47, // 15: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	33, // 16: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	33, // 17: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	49, // 18: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
-	2,  // 19: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
-	3,  // 20: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	5,  // 21: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
-	32, // 22: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	35, // 23: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	38, // 24: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	40, // 25: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
-	24, // 26: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	26, // 27: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	28, // 28: stet.v1.ControlService.ListAddresses:input_type -> stet.v1.ListAddressesRequest
-	30, // 29: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	10, // 30: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	11, // 31: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	12, // 32: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	15, // 33: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	17, // 34: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
-	19, // 35: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	13, // 36: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
-	22, // 37: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	8,  // 38: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	36, // 39: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
-	50, // 40: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	51, // 41: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	52, // 42: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	52, // 43: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 44: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	6,  // 45: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
-	34, // 46: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	42, // 47: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	39, // 48: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	41, // 49: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
-	25, // 50: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	27, // 51: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	29, // 52: stet.v1.ControlService.ListAddresses:output_type -> stet.v1.ListAddressesResponse
-	31, // 53: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	21, // 54: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	21, // 55: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	21, // 56: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	16, // 57: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	18, // 58: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
-	20, // 59: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	14, // 60: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
-	23, // 61: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	9,  // 62: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	37, // 63: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
-	53, // 64: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	54, // 65: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	55, // 66: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	55, // 67: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	44, // [44:68] is the sub-list for method output_type
-	20, // [20:44] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	43, // 9: stet.v1.Report.held:type_name -> stet.v1.Report.Instance
+	2,  // 10: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 11: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	46, // 12: stet.v1.FollowRequest.followers:type_name -> stet.v1.FollowRequest.FollowersEntry
+	1,  // 13: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	7,  // 14: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	48, // 15: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	47, // 16: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	33, // 17: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	33, // 18: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	49, // 19: stet.v1.LocateResponse.age:type_name -> google.protobuf.Duration
+	2,  // 20: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
+	3,  // 21: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	5,  // 22: stet.v1.ControlService.Contest:input_type -> stet.v1.ContestRequest
+	32, // 23: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	35, // 24: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	38, // 25: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	40, // 26: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	24, // 27: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	26, // 28: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	28, // 29: stet.v1.ControlService.ListAddresses:input_type -> stet.v1.ListAddressesRequest
+	30, // 30: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	10, // 31: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	11, // 32: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	12, // 33: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	15, // 34: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	17, // 35: stet.v1.WorkerService.Advancing:input_type -> stet.v1.AdvancingRequest
+	19, // 36: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	13, // 37: stet.v1.WorkerService.Lend:input_type -> stet.v1.LendRequest
+	22, // 38: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	8,  // 39: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	36, // 40: stet.v1.WorkerService.Resize:input_type -> stet.v1.ResizeRequest
+	50, // 41: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	51, // 42: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	52, // 43: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	52, // 44: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 45: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	6,  // 46: stet.v1.ControlService.Contest:output_type -> stet.v1.ContestResponse
+	34, // 47: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	42, // 48: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	39, // 49: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	41, // 50: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	25, // 51: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	27, // 52: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	29, // 53: stet.v1.ControlService.ListAddresses:output_type -> stet.v1.ListAddressesResponse
+	31, // 54: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	21, // 55: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	21, // 56: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	21, // 57: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	16, // 58: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	18, // 59: stet.v1.WorkerService.Advancing:output_type -> stet.v1.AdvancingResponse
+	20, // 60: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	14, // 61: stet.v1.WorkerService.Lend:output_type -> stet.v1.LendResponse
+	23, // 62: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	9,  // 63: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	37, // 64: stet.v1.WorkerService.Resize:output_type -> stet.v1.ResizeResponse
+	53, // 65: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	54, // 66: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	55, // 67: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	55, // 68: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	45, // [45:69] is the sub-list for method output_type
+	21, // [21:45] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

@@ -128,7 +128,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
 		return nil
 	}
-	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Held: r.Held, Since: r.Since, Gone: r.Gone}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Since: r.Since, Gone: r.Gone}
 	for _, in := range r.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: in.Id, Epoch: in.Epoch, Cut: string(in.Cut), To: lease.Owner{Node: in.To.GetNode(), Lease: in.To.GetLease()}})
 	}
@@ -144,6 +144,9 @@ func reportOf(r *v1.Report) *placement.Report {
 	}
 	for _, in := range r.Standbys {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+	}
+	for _, in := range r.Held {
+		report.Held = append(report.Held, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	for _, in := range r.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch, Unrun: in.Unrun})

@@ -33,7 +33,10 @@ func newFailovers(s *Scheduler, c Config) *failovers {
 type failover struct {
 	cut     cutState
 	cutWait cutWait
-	slow    slowFollowers
+	// newHolder, unless it is nil, is the last worker to have begun to report a cut, which was of newEpoch.
+	newHolder *node
+	newEpoch  uint64
+	slow      slowFollowers
 	// settlesAt is 0 unless the actor is busy. From then on it may be dealt another follower.
 	settlesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.

@@ -105,6 +105,8 @@ type tenure struct {
 	running, held actorSet
 	// standbys holds the actors that it has been asked to keep a frozen copy of.
 	standbys actorSet
+	// cuts is the Held of its last report.
+	cuts []Instance
 	// drops wait for it to be heard again.
 	drops []Command
 	// watched, once it has reported, is from when on the term knows of every instance that it has lost.

@@ -24,8 +24,8 @@ type Report struct {
 	Spent []Instance
 	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
 	Standbys []Instance
-	// Held has the IDs of the actors of which it has a provisional cut. Only a whole report has them.
-	Held []string
+	// Held lists the instances elsewhere of which it has a provisional cut, in the order of their IDs.
+	Held []Instance
 	// Stuck lists those of Instances that will not run again, and have long been waiting for their last commits.
 	Stuck []Stuck
 	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
@@ -88,6 +88,7 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 	if t.state != lease.Listed || r.Version < t.version || r.Since > t.version {
 		return
 	}
+	s.failovers.noteHeld(t, r.Held, t.version == 0)
 	t.instances = r.whole(t.instances)
 	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
 	if t == t.node.current {
@@ -113,7 +114,6 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 		t.node.weigh(&t.instances[i])
 	}
 	s.setKept(t, r.Kept)
-	s.failovers.noteHeld(t.node, r.Held)
 	t.spent, t.anyStuck = make(map[string]Instance, len(r.Spent)), len(r.Stuck) > 0
 	for _, in := range r.Spent {
 		t.spent[in.ID] = in

@@ -22,11 +22,14 @@ const (
 // lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere.
 const lastFollowing = 30 * time.Second
 
-// noteCutHolder takes the address that an actor's owner reports. The record keeps the last name, so that it is seldom written.
+// noteCutHolder takes the address that the owner of an actor's epoch reports. The record keeps the last name, so that it is seldom written.
 func (fo *failovers) noteCutHolder(a *actor, address string) {
 	n := fo.s.nodes[a.CutHolder]
 	if n != nil {
 		delete(n.cuts, a)
+	}
+	if a.failover.newEpoch < a.epoch {
+		a.failover.newHolder = nil
 	}
 	if address == "" {
 		a.failover.cut = cutStored
@@ -40,6 +43,9 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 		}
 		if n, a.CutHolder = fo.s.nodeList[i], fo.s.nodeList[i].Name; a.Phase != "" {
 			fo.s.save(a)
+		}
+		if a.failover.newHolder != n {
+			a.failover.newHolder = nil
 		}
 	}
 	if n.cuts == nil {
@@ -57,6 +63,9 @@ func (fo *failovers) cutHolder(a *actor) *node {
 	}
 	if n == nil && a.hot {
 		n = fo.s.nodes[a.Follower]
+	}
+	if told := a.failover.newHolder; told != nil && !fo.gone(told) {
+		n = told
 	}
 	if n == nil || fo.gone(n) || n.Stalled >= expelAfter || a.failover.cutWait.over() {
 		return nil
@@ -82,13 +91,26 @@ func (fo *failovers) probed(c *Command, outcome Outcome) {
 	c.probed.probe = probe{at: fo.s.now, answered: outcome == Done, after: c.probed.current}
 }
 
-// noteHeld takes a worker's word for the actors of which it has a cut. That counts only if no owner has told this leader or the index.
-func (fo *failovers) noteHeld(n *node, ids []string) {
-	for _, id := range ids {
-		if a := fo.s.find(id); a.at == nil && a.CutHolder == "" {
-			a.CutHolder = n.Name
+// noteHeld takes a worker's own word for the cuts that it has. One that has just begun to hold an actor's has the newest, although the owner
+// may die before it says so. A first report does not show who began last, and counts only if the index names nobody.
+func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
+	for _, in := range t.cuts {
+		if a := fo.s.actors[in.ID]; a != nil && a.failover.newHolder == t.node {
+			if _, still := searchInstances(held, in.ID); !still {
+				a.failover.newHolder = nil
+			}
 		}
 	}
+	for _, in := range held {
+		if i, had := searchInstances(t.cuts, in.ID); had && t.cuts[i].Epoch == in.Epoch {
+			continue
+		}
+		a := fo.s.find(in.ID)
+		if in.Epoch >= a.failover.newEpoch && (a.at == nil || in.Epoch >= a.epoch) && (!first || a.CutHolder == "") {
+			a.failover.newHolder, a.failover.newEpoch = t.node, in.Epoch
+		}
+	}
+	t.cuts = held
 }
 
 // canCommit reports whether a worker is in a state to commit a cut now.

@@ -128,7 +128,7 @@ func (a *adoption) claim(s Step) {
 func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then func(Result)) {
 	var read func(outage bool)
 	read = func(outage bool) {
-		a.doAside(Step{Kind: Read, Delay: retryAfter}, func(r Result) {
+		a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter}, func(r Result) {
 			if r.Err != nil && a.node.grants(owner.Lease) {
 				read(true)
 				return
@@ -173,6 +173,8 @@ func (a *adoption) retry(began time.Duration, step func()) {
 			a.fail(r.Err)
 		case !r.Head.HeldBy(a.owner, a.claimed.Epoch):
 			a.fail(heads.ErrFenced)
+		case r.Provisional.Follows(r.Head) && r.Provisional.Manifest != a.cut.Manifest && !a.stored.Exists():
+			a.fail(ErrStale) // A late offer has replaced the cut. The leader asks again.
 		case a.node.now < a.until && a.refusals < uploadRefusals:
 			a.claimed = r.Head // Its keys may have come meanwhile.
 			step()

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -91,23 +92,37 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	if len(missing) > 0 {
 		return missing, nil
 	}
-	if missing, err = c.cache.Take(o); err == nil && len(missing) == 0 && s.noteOffer(c) {
+	if o.Epoch <= c.adopting.Load() {
+		return nil, errTakingOver
+	}
+	before := c.cache.Provisional()
+	if missing, err = c.cache.Take(o); err != nil || len(missing) > 0 {
+		return missing, err
+	}
+	if before.Epoch != o.Epoch {
+		chans.Signal(s.newlyHeld)
+	}
+	if s.noteOffer(c) {
 		s.noteFetched(c, mirrorLag)
 	}
-	return missing, err
+	return nil, nil
 }
 
-// Held returns the IDs of the actors of which the set has a provisional cut.
-func (s *Set) Held() (ids []string) {
+// Held returns, by actor, the epoch of each provisional cut that the set has.
+func (s *Set) Held() map[string]uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	held := map[string]uint64{}
 	for id, c := range s.copies {
-		if c.HoldsCut() {
-			ids = append(ids, id)
+		if cut := c.cache.Provisional(); cut.Exists() {
+			held[id] = cut.Epoch
 		}
 	}
-	return ids
+	return held
 }
+
+// NewlyHeld is signalled when [Set.Held] has a further actor or epoch.
+func (s *Set) NewlyHeld() <-chan struct{} { return s.newlyHeld }
 
 // Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.
 func (s *Set) Provisional(head heads.Head) heads.Provisional {
@@ -128,6 +143,7 @@ func (s *Set) Provisional(head heads.Head) heads.Provisional {
 func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provisional) (heads.Provisional, error) {
 	defer s.Scheduler.Restoring()()
 	began, c := time.Now(), s.copyOf(claimed.ID)
+	c.adopting.Store(cut.Epoch)
 	hostFiles := c.cache.HostFiles()
 	if c.cache.Provisional().Manifest != cut.Manifest {
 		return cut, errors.New("the follower no longer has that cut")

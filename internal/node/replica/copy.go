@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -51,6 +52,8 @@ type Copy struct {
 	claim  *capacity.Claim
 	memory preloaded
 	mirror mirror
+	// adopting is the last epoch of which a cut has begun to be stored. That instance is over, so its late offers replace nothing.
+	adopting atomic.Uint64
 
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
 	cache    *snapshot.Cache

@@ -46,6 +46,7 @@ type Set struct {
 	Config
 	ctx       context.Context
 	following following
+	newlyHeld chan struct{}
 	billed    atomic.Bool
 	// keeping is held while a suspended actor's copy is fetched, and mirroring while the mirror of one that is not hot is updated.
 	keeping, mirroring *semaphore.Weighted
@@ -58,7 +59,7 @@ type Set struct {
 
 // New returns an empty set, whose copies last until ctx ends.
 func New(ctx context.Context, c Config) *Set {
-	return &Set{Config: c, ctx: ctx, keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), copies: map[string]*Copy{}, here: map[string]bool{}}
+	return &Set{Config: c, ctx: ctx, newlyHeld: make(chan struct{}, 1), keeping: semaphore.NewWeighted(1), mirroring: semaphore.NewWeighted(1), copies: map[string]*Copy{}, here: map[string]bool{}}
 }
 
 // Run keeps the copies of followed actors up to date. It returns when the set's context ends.

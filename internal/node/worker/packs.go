@@ -3,6 +3,7 @@ package worker
 import (
 	"net/http"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/ship"
 )
@@ -11,6 +12,17 @@ import (
 func (w *worker) actors() *actor.Host {
 	if h, ok := w.host.(*realHost); ok {
 		return h.actors
+	}
+	return nil
+}
+
+// watchHeld makes a new report as soon as the worker has its first cut of an instance, whose owner may not live to tell of that.
+func (w *worker) watchHeld() error {
+	for host := w.actors(); host != nil && chans.Await(w.ctx, host.Replicas().NewlyHeld()) == nil; {
+		w.mu.Lock()
+		w.version++
+		w.mu.Unlock()
+		w.hurry()
 	}
 	return nil
 }

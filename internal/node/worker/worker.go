@@ -276,6 +276,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.forwardUnderLease)
 		group.Go(w.closeNodes)
 		group.Go(w.watchUsage)
+		group.Go(w.watchHeld)
 		group.Go(w.keepMeters)
 		group.Go(w.watchStore)
 		group.Go(w.watchRevocations)
