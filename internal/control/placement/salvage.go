@@ -157,7 +157,7 @@ func (fo *failovers) awaitHolder(a *actor) {
 // a read of the head, and is charged only if that read succeeds: an outage of the store is not held against the holder.
 type cutWait struct {
 	// roundBegan is 0 unless a round has yet to be charged.
-	roundBegan, charged time.Duration
+	roundBegan, charged, lastRound time.Duration
 	// refusals counts the Salvages that were answered as stale.
 	refusals int
 	// salvaged says that the holder has committed its cut, or has given it up.
@@ -179,8 +179,11 @@ func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {
 	case c.Kind == Salvage && outcome == Stale:
 		w.refusals++
 	case c.Kind == Read:
-		if outcome == Done && w.roundBegan != 0 {
-			w.charged += min(now, c.sent+time.Second) - w.roundBegan // A slower read has met an outage.
+		if outcome != Done { // The last round may have met this outage too.
+			w.charged, w.lastRound = w.charged-w.lastRound, 0
+		} else if w.roundBegan != 0 {
+			w.lastRound = min(now, c.sent+time.Second) - w.roundBegan // A slower read has met an outage.
+			w.charged += w.lastRound
 		}
 		w.roundBegan = 0
 	}
