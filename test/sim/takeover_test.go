@@ -8,6 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/sched"
 )
 
 func failUploads(_ *Worker, step *life.Step) bool { return step.Kind == life.Upload }
@@ -38,7 +39,7 @@ func TestAFaultAtEachStepOfATakeover(t *testing.T) {
 		for _, kind := range []life.StepKind{life.Rebuild, life.Claim, life.Thaw, life.Upload, life.Adopt, life.Hear, life.Forgo, life.End} {
 			t.Run(name+" in "+string(kind), func(t *testing.T) {
 				for seed := range max(*seeds/50, 1) {
-					s := savedCluster(seed, 4, 1, alwaysHot)
+					s := savedCluster(seed, sched.Rates{}, 4, 1, alwaysHot)
 					s.Run(20 * time.Second)
 					owner := s.byName[s.Running("a0")[0]]
 					var acknowledged *state
