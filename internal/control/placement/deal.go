@@ -90,7 +90,7 @@ func (d *dealer) name(a *actor) bool {
 	f.near = d.near
 	was := f.named
 	d.count(was, a, -1)
-	if w := was.candidate(); was == nil || !was.mayFollow() || f.rank(&w) != idealRank {
+	if w := d.fo.candidate(was); was == nil || !was.mayFollow() || f.rank(&w) != idealRank {
 		d.search(a, &f, nil) // That finds the one which has its copy, if any has.
 	}
 	if f.named != nil {

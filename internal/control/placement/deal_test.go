@@ -156,6 +156,36 @@ func TestASlowFollowerIsReplacedAndKeepsItsCutMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
+	f := newFollowFleet(3, Config{})
+	for i := range 20 {
+		f.runOn("w0").busy = i%2 == 0
+	}
+	f.round(time.Second)
+	f.nodes["w1"].slowUntil = f.now + doubt
+	if ids := f.round(time.Second)["w1"].IDs; len(ids) > 0 {
+		t.Errorf("it follows %d actors", len(ids))
+	}
+	if f.round(doubt); len(f.round(time.Second)["w1"].IDs) < 5 {
+		t.Error("it gets no share back")
+	}
+}
+
+func TestABusyActorFailsOverToItsFollowerHoweverLoadedThatIs(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		f := newFollowFleet(3, Config{})
+		a := f.runOn("w0")
+		a.busy = busy
+		follower := f.failovers.follower(a, a.at.node)
+		follower.cpu = 3
+		need := a.need()
+		f.failovers.prefer(&need, a, a.at.node)
+		if to, err := f.place(need); err != nil || (to == follower) != busy {
+			t.Errorf("with busy=%v, it goes to its follower: %v, %v", busy, to == follower, err)
+		}
+	}
+}
+
 func TestWorkersFollowThoseOfTheirOwnVersion(t *testing.T) {
 	f := newFollowFleet(6, Config{NearFollowers: true})
 	for _, n := range f.nodeList {

@@ -28,6 +28,8 @@ type candidate struct {
 	address, processor, zone string
 	// version is 0 until this leader has heard the worker.
 	version version.Version
+	// slow says that placement passes it over for now, so it would not get the actors that it follows.
+	slow bool
 }
 
 type followed struct {
@@ -53,11 +55,11 @@ const (
 	longestFollowed = 2 * time.Minute
 )
 
-func (n *node) candidate() candidate {
+func (fo *failovers) candidate(n *node) candidate {
 	if n == nil {
 		return candidate{}
 	}
-	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone, n.Version}
+	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone, n.Version, fo.s.now < n.slowUntil}
 }
 
 // like reports whether two workers take each other's cuts.
@@ -77,7 +79,7 @@ func (n *node) mayFollow() bool {
 func (fo *failovers) candidates() (all []candidate) {
 	for _, n := range fo.s.nodeList {
 		if n.mayFollow() {
-			all = append(all, n.candidate())
+			all = append(all, fo.candidate(n))
 		}
 	}
 	return all
@@ -106,7 +108,7 @@ func (f *followed) rank(w *candidate) int {
 	if w.processor == f.on.processor {
 		rank += sameProcessor
 	}
-	if !slices.Contains(f.slow, w.node) {
+	if !w.slow && !slices.Contains(f.slow, w.node) {
 		rank += keepsUp
 	}
 	if w.like(&f.on) {
@@ -142,7 +144,7 @@ func (f *followed) choose(workers []candidate, excess func(*node) int) (best can
 }
 
 func (fo *failovers) followed(a *actor, on *node) followed {
-	return followed{id: a.ID, on: on.candidate(), named: fo.s.nodes[a.Follower], slow: a.failover.slow.replaced, near: fo.near}
+	return followed{id: a.ID, on: fo.candidate(on), named: fo.s.nodes[a.Follower], slow: a.failover.slow.replaced, near: fo.near}
 }
 
 // follower returns that of an actor which runs, or last ran, on a worker. It may be nil.
@@ -169,9 +171,9 @@ func (s *Scheduler) Follower(now time.Duration, id string) string {
 	return ""
 }
 
-// prefer has an actor that has lost the worker from go to its follower. That of a hot one has what would take longest to fetch.
+// prefer has an actor that has lost the worker from go to its follower. A busy one goes there at any load, since it cannot work before all its memory is in.
 func (fo *failovers) prefer(need *need, a *actor, from *node) {
-	if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot {
+	if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot || a.busy {
 		need.warmth = hotWarmth
 	}
 	if n := fo.cutHolder(a); n != nil && n.mayFollow() && fo.canCommit(n) {

@@ -15,7 +15,7 @@ const (
 	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
 	candidates, moveCandidates = 16, 256
 	// warmth is how much more load is worth it for a worker that has the actor's data.
-	// A failover is in more of a hurry than a resume, and puts up with one more hot neighbour. A hot actor's puts up with any load.
+	// A failover is in more of a hurry than a resume, and puts up with one more hot neighbour. A busy actor's puts up with any load.
 	warmth, failoverWarmth, hotWarmth = 0.5, 1.5, 100
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
