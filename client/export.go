@@ -84,7 +84,7 @@ func upload[Req, Res any](ctx context.Context, c *Client, method func(context.Co
 		defer cancel()
 		stream := method(ctx)
 		_ = stream.Send(first) // If it fails, so does the next.
-		if err := sendChunks(write, func(p []byte) error { return stream.Send(chunk(p)) }); err != nil {
+		if err := rpc.SendChunks(write, func(p []byte) error { return stream.Send(chunk(p)) }); err != nil {
 			cancel()
 			_, _ = stream.CloseAndReceive()
 			return localError{err}

@@ -1,22 +1,19 @@
 package client
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"io"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
-
-const archiveChunk = 1 << 20
 
 // Run creates an actor, on node if that is not empty, and returns once it
 // runs. If archive is not nil it writes the tar archive that fills /app, and
 // is called again for each retry.
 func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive func(io.Writer) error) (actor *v1.Actor, err error) {
 	req := identified(&v1.RunRequest{Spec: spec, Node: node})
-	if err := checkText(spec.GetArgs(), spec.GetEnv(), []string{spec.GetName(), spec.GetImage(), node}); err != nil {
+	if err := checkText(spec.GetArgs(), spec.GetEnv(), []string{spec.GetName(), spec.GetImage(), spec.GetTemplate(), node}); err != nil {
 		return nil, err
 	}
 	if archive == nil {
@@ -38,7 +35,7 @@ func (c *Client) RunWith(ctx context.Context, req *v1.RunRequest) (*v1.Actor, er
 func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive func(io.Writer) error) (*v1.Actor, error) {
 	stream := c.api.RunArchive(ctx)
 	_ = stream.Send(&v1.RunArchiveRequest{Run: req}) // If it fails, so does the next.
-	if err := sendChunks(archive, func(p []byte) error { return stream.Send(&v1.RunArchiveRequest{Data: p}) }); err != nil {
+	if err := rpc.SendChunks(archive, func(p []byte) error { return stream.Send(&v1.RunArchiveRequest{Data: p}) }); err != nil {
 		_, _ = stream.CloseAndReceive() // Without the end, the server undoes the call before it answers.
 		return nil, localError{err}
 	}
@@ -49,26 +46,6 @@ func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive fun
 	}
 	return res.Msg.Actor, nil
 }
-
-// sendChunks sends what write writes, and returns only the errors of write itself.
-// A failed send only says that the call is over; its answer says why.
-func sendChunks(write func(io.Writer) error, send func([]byte) error) error {
-	var sendErr error
-	w := bufio.NewWriterSize(writerFunc(func(p []byte) (int, error) {
-		for n := 0; n < len(p) && sendErr == nil; n += archiveChunk {
-			sendErr = send(p[n:min(n+archiveChunk, len(p))])
-		}
-		return len(p), sendErr
-	}), archiveChunk)
-	if err := errors.Join(write(w), w.Flush()); sendErr == nil {
-		return err
-	}
-	return nil
-}
-
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 // Fork starts a copy of an actor under a new name, from a kept generation or,
 // if generation is 0, from its state now. It returns once the copy runs.

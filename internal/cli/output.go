@@ -139,6 +139,14 @@ func (p *progress) Warn(format string, args ...any) {
 	fmt.Fprintln(p.w, "stet: warning:", printable(fmt.Sprintf(format, args...)))
 }
 
+// Line prints a line of a log that stays.
+func (p *progress) Line(text string) {
+	p.Done()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fmt.Fprintln(p.w, printable(text))
+}
+
 // Done takes the line away.
 func (p *progress) Done() {
 	p.mu.Lock()

@@ -24,6 +24,7 @@ func (a *app) run() *cobra.Command {
 	var (
 		s            spec.Actor
 		source, node string
+		template     string
 		entrypoint   *string
 		outbound     []string
 		chosen       bool // the interval
@@ -56,15 +57,18 @@ func (a *app) run() *cobra.Command {
 					return err
 				}
 			}
+			if template != "" && !cmd.Flags().Changed("memory") {
+				memory = 0 // The template's own applies.
+			}
 			check := s
-			if check.Args = (spec.ImageConfig{}).Command(entrypoint, s.Args); s.Image != "" {
+			if check.Args = (spec.ImageConfig{}).Command(entrypoint, s.Args); s.Image+template != "" {
 				check.Args = append([]string{"its entrypoint"}, check.Args...)
 			}
 			return check.Validate()
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			m := &v1.Spec{
-				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
+				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: int64(memory), DiskBytes: s.Disk, Image: s.Image, Template: template,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies, DurableConnections: s.DurableConnections,
 				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
 			}
@@ -123,8 +127,10 @@ func (a *app) run() *cobra.Command {
 	f.StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach, or none (default: all that its worker allows)")
 	f.Var(&disk, "disk", "size of its disk")
 	f.StringVar(&s.Image, "image", "", "a registry `reference`, OCI layout, archive or id of an image, in place of the host's system directories")
+	f.StringVar(&template, "template", "", "the `NAME[:TAG]` of a template, in place of an image")
 	f.String("entrypoint", "", "a `program` in place of the image's Entrypoint and Cmd")
 	f.StringVar(&node, "node", "", "the worker to start on")
+	cmd.MarkFlagsMutuallyExclusive("image", "template")
 	return cmd
 }
 

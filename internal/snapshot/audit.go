@@ -152,7 +152,7 @@ func (w *Writer) auditUpload(ctx context.Context, h heads.Head, u *Upload, lande
 		if lost, err = w.repo.Packs.Missing(ctx, slices.Concat(keys, inherited)); err != nil {
 			return err
 		}
-		if image = w.repo.Images.Check(ctx, w.repo.Packs.NewChecker(false), h.Spec); !heads.IsDamage(image) {
+		if image = w.repo.Images.Check(ctx, w.repo.Packs.NewChecker(false), h.Spec, w.repo.Packs.Ring()); !heads.IsDamage(image) {
 			return image
 		}
 		return nil

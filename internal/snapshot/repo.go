@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -16,15 +17,17 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 	"github.com/stet-run/stet/internal/snapshot/recovery"
+	"github.com/stet-run/stet/internal/snapshot/templates"
 )
 
 // A Repo is all the snapshots in one bucket. Goroutines may share it.
 type Repo struct {
-	Packs    *packstore.Store
-	Heads    *heads.Table
-	Images   *images.Catalog
-	Recovery *recovery.Service
-	GC       *gc.Collector
+	Packs     *packstore.Store
+	Heads     *heads.Table
+	Images    *images.Catalog
+	Templates *templates.Store
+	Recovery  *recovery.Service
+	GC        *gc.Collector
 
 	store   blob.Store
 	charges *knownCharges
@@ -41,6 +44,7 @@ func NewRepo(s blob.Store) *Repo {
 
 // on returns a repo that reads and writes through packs, and shares what r has heard of recoveries and charges.
 func (r Repo) on(packs *packstore.Store) *Repo {
+	r.Templates = templates.New(packs)
 	r.Packs, r.Heads, r.Images, r.GC = packs, heads.New(packs), images.New(packs), gc.New(packs, r.Recovery, r.sweeper, r.pace)
 	return &r
 }
@@ -70,6 +74,9 @@ func (r *Repo) WithKeys(source keyring.Source) *Repo {
 	with.Recovery = recovery.New(packs)
 	return with.on(packs)
 }
+
+// WithRing returns a repo on [packstore.Store.WithRing].
+func (r *Repo) WithRing(ring *keyring.Ring) *Repo { return r.on(r.Packs.WithRing(ring)) }
 
 // WithCache returns a repo on [packstore.Store.WithCache].
 func (r *Repo) WithCache(dir string) *Repo { return r.on(r.Packs.WithCache(dir)) }
@@ -107,6 +114,11 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m images.Image, bloc
 		return images.Entry{}, err
 	}
 	return r.Images.Enter(ctx, tenant, m.ID, m.Build)
+}
+
+// RewrapTemplates puts templates, and what their builds keep, under the cluster's key in use.
+func (r *Repo) RewrapTemplates(ctx context.Context) error {
+	return errors.Join(r.Images.Rewrap(ctx), r.Templates.Rewrap(ctx))
 }
 
 // Room says how full the store is.

@@ -94,7 +94,7 @@ func TestPackagesKeepToTheirLayers(t *testing.T) {
 // Within a folder, a package imports only those of earlier rows.
 func TestStoragePackagesKeepTheirOrder(t *testing.T) {
 	for top, rows := range map[string][]string{
-		"snapshot": {"blob/erasure", "blob format", "keyring", "blob/blobtest packstore", "heads", "images recovery", "gc fsck", "", "export outlog"},
+		"snapshot": {"blob/erasure", "blob format", "keyring", "blob/blobtest packstore", "heads templates", "images recovery", "gc fsck", "", "export outlog"},
 		"store":    {"budget buffer idle lag record roster sigv4 watchfs", "catalog", "blobdir groups peer", "replicator s3", "member", "shards", "data mend trust", "rebuild", ""},
 	} {
 		rank := map[string]int{}

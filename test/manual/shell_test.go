@@ -81,6 +81,9 @@ func TestShellExamples(t *testing.T) {
 			})
 		}
 	})
+	t.Run("templates", func(t *testing.T) { // Its image is that of the page on images, which removes its own.
+		runShell(t, c.In(t).Tenant("builder"), Examples(Page(t, root+"docs/templates.md"), "bash"))
+	})
 	t.Run("tutorial", func(t *testing.T) { // It stops its cluster.
 		runShell(t, localtest.Start(t), Examples(Page(t, root+"docs/tutorial.md"), "bash"))
 	})

@@ -170,9 +170,11 @@ type ImportImageRequest struct {
 	// May be set in the first message, for Image.source.
 	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// The next bytes of the archive, at most 1 MiB.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Only from a controller, in the first message: the configuration of a template, whose files the archive holds.
+	TemplateConfig []byte `protobuf:"bytes,3,opt,name=template_config,json=templateConfig,proto3" json:"template_config,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportImageRequest) Reset() {
@@ -215,6 +217,13 @@ func (x *ImportImageRequest) GetSource() string {
 func (x *ImportImageRequest) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *ImportImageRequest) GetTemplateConfig() []byte {
+	if x != nil {
+		return x.TemplateConfig
 	}
 	return nil
 }
@@ -367,10 +376,11 @@ const file_stet_v1_image_proto_rawDesc = "" +
 	"\x10PullImageRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
-	"\bpassword\x18\x03 \x01(\tR\bpassword\"@\n" +
+	"\bpassword\x18\x03 \x01(\tR\bpassword\"i\n" +
 	"\x12ImportImageRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"=\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
+	"\x0ftemplate_config\x18\x03 \x01(\fR\x0etemplateConfig\"=\n" +
 	"\fImageRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +

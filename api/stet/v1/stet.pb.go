@@ -38,10 +38,12 @@ type Spec struct {
 	Interval    *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	MemoryBytes int64                `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	DiskBytes   int64                `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// The id of a stored image (see ImageService), or a registry reference that needs no
+	// The id of a stored image (see ImageService), one of the tenant's templates, or else a registry reference that needs no
 	// credentials. With an image, args follow its Entrypoint and default to its Cmd.
 	// Empty gives the host's system directories.
 	Image string `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	// NAME or NAME:TAG of one of the tenant's templates (see TemplateService), in place of an image. It is not shown again.
+	Template string `protobuf:"bytes,60,opt,name=template,proto3" json:"template,omitempty"`
 	// If set, it replaces the image's Entrypoint and Cmd. Empty leaves args as the whole command.
 	Entrypoint *string `protobuf:"bytes,20,opt,name=entrypoint,proto3,oneof" json:"entrypoint,omitempty"`
 	// If set, the actor is suspended once it has been idle for so long, and any request wakes it.
@@ -151,6 +153,13 @@ func (x *Spec) GetDiskBytes() int64 {
 func (x *Spec) GetImage() string {
 	if x != nil {
 		return x.Image
+	}
+	return ""
+}
+
+func (x *Spec) GetTemplate() string {
+	if x != nil {
+		return x.Template
 	}
 	return ""
 }
@@ -5099,7 +5108,7 @@ var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc1\x05\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x05\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -5109,7 +5118,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x03R\tdiskBytes\x12\x14\n" +
-	"\x05image\x18\b \x01(\tR\x05image\x12#\n" +
+	"\x05image\x18\b \x01(\tR\x05image\x12\x1a\n" +
+	"\btemplate\x18< \x01(\tR\btemplate\x12#\n" +
 	"\n" +
 	"entrypoint\x18\x14 \x01(\tH\x00R\n" +
 	"entrypoint\x88\x01\x01\x128\n" +

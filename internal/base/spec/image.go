@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,11 +17,14 @@ type ImageConfig struct {
 	// Shell runs the commands of a build that starts from the image. OnBuild says that it has steps for such a build.
 	Shell   []string `json:"shell,omitempty"`
 	OnBuild bool     `json:"on_build,omitempty"`
+	// Start and Ready are a template's. Each new actor runs the first in the background, and has started once the second succeeds.
+	Start []string `json:"start,omitempty"`
+	Ready []string `json:"ready,omitempty"`
 }
 
 // Validate holds c to the limits of a command.
 func (c ImageConfig) Validate() error {
-	return ValidateCommand(slices.Concat([]string{c.Dir, c.User}, c.Entrypoint, c.Cmd, c.Shell), c.Env)
+	return ValidateCommand(slices.Concat([]string{c.Dir, c.User}, c.Entrypoint, c.Cmd, c.Shell, c.Start, c.Ready), c.Env)
 }
 
 // Command returns what an actor runs, given the user's arguments and, unless it is nil, entrypoint.
@@ -54,4 +58,16 @@ func (a Actor) ImageID() string {
 func (a Actor) ImageBuild() string {
 	_, build, _ := strings.Cut(a.Image, "/")
 	return build
+}
+
+// DefaultTag is what a template's name means without a tag.
+const DefaultTag = "latest"
+
+// ParseTemplate splits NAME or NAME:TAG. The tag is empty in the first.
+func ParseTemplate(reference string) (name, tag string, _ error) {
+	name, tag, tagged := strings.Cut(reference, ":")
+	if ValidateName(name) != nil || tagged && ValidateName(tag) != nil || name == "sha256" {
+		return "", "", fmt.Errorf("invalid template %.140q: write NAME or NAME:TAG, each of 1 to 63 letters, digits, '_', '.' or '-', starting with a letter or digit", reference)
+	}
+	return name, tag, nil
 }

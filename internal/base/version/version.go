@@ -48,6 +48,9 @@ const SandboxBootID Version = 7
 // StandInRandom is the first version whose workers finish a getrandom that was under way in another kernel's vDSO. Earlier ones return zeros.
 const StandInRandom Version = 7
 
+// Templates is the first version whose workers build and open templates, and whose controllers keep them.
+const Templates Version = 7
+
 // Of returns the version that a stored number stands for. A stopped cluster of any older version goes on at [Oldest].
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -142,7 +143,12 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
 		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
 	})
-	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.Store.SecretKey, Share: front.NewShares()})
+	own, err := client.New(client.Config{Controllers: []string{config.Advertise}, Identity: config.Identity.PEM()})
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	sandboxes, err := e2b.New(e2b.Config{Client: own, Identity: config.Identity, Address: config.Advertise, Secret: config.Store.SecretKey, Share: front.NewShares()})
 	if err != nil {
 		return err
 	}
@@ -156,7 +162,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 			OwnStore: config.OwnStore(), NearFollowers: config.NearFollowers,
 		},
 		service: service.Config{
-			Name: config.Name, Identity: config.Identity, Clients: clients, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
+			Name: config.Name, Identity: config.Identity, Clients: clients, Self: own, Store: store, Repo: repo, AccessKey: config.Store.AccessKey,
 			StoreSize: config.StoreSize, StorePeers: config.StorePeers, HostFiles: config.HostFiles, Keys: keys, Dir: config.Dir, Revocations: revocations,
 			Seats: len(config.Controllers), OwnStore: config.OwnStore(),
 		},

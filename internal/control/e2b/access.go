@@ -112,7 +112,7 @@ func (s *Server) withAccessToken(h http.Handler) http.Handler {
 			}
 			user, _, _ := r.BasicAuth()
 			box.foundHome = new("")
-			if box.user = cmp.Or(r.URL.Query().Get("username"), user, defaultUser); !utf8.ValidString(box.user) {
+			if box.user = cmp.Or(r.URL.Query().Get("username"), user, box.label(userLabel), defaultUser); !utf8.ValidString(box.user) {
 				return invalid("invalid user %.80q", box.user)
 			}
 			h.ServeHTTP(w, r.WithContext(context.WithValue(ctx, sandboxKey{}, box)))

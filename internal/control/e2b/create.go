@@ -18,49 +18,18 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/e2b/account"
 	"github.com/stet-run/stet/internal/control/e2b/address"
 )
 
 const (
-	// defaultTemplate gives the worker's system directories, unless a snapshot or a shared actor has that name.
+	// defaultTemplate gives the worker's system directories, unless a snapshot, a template or a shared actor has that name.
 	defaultTemplate = "base"
 	// defaultUser is as whom calls act that name none.
-	defaultUser, defaultHome = "user", "/home/user"
+	defaultUser, defaultHome = account.User, account.Home
 	root                     = "0"
 	maxForks                 = 100
 )
-
-// addUser makes the default user, unless there is one, and lets it use sudo.
-const addUser = `if ! grep -qs ^user: /etc/passwd; then
-	id=1000
-	while grep -qs "^[^:]*:[^:]*:$id:" /etc/passwd /etc/group; do id=$((id + 1)); done
-	mkdir -p /etc/sudoers.d
-	echo "user:x:$id:" >>/etc/group
-	echo "user:x:$id:$id::/home/user:/bin/bash" >>/etc/passwd
-	umask 227
-	echo 'user:*:::::::' >>/etc/shadow
-	echo 'user ALL=(ALL:ALL) NOPASSWD: ALL' >/etc/sudoers.d/user
-fi
-[ -d /home/user ] || { umask 22; mkdir -p /home/user; chown "user:$(id -g user)" /home/user; }`
-
-// keepPath undoes what /etc/profile does to PATH, as the packages start each command in a login shell. The profile's own directories come last.
-const keepPath = `[ -f /etc/profile.d/00-stet-path.sh ] || { umask 22; mkdir -p /etc/profile.d; echo '# Puts back the PATH that a command of the sandbox was given.
-if [ -n "${BASH-}" ] && [ -n "${E2B_SANDBOX-}" ] && [ -r /proc/$$/environ ]; then
-	while IFS= read -rd "" stet_given; do
-		case $stet_given in PATH=*) break ;; esac
-	done </proc/$$/environ
-	if [ -n "$stet_given" ]; then
-		stet_rest=$PATH: PATH=${stet_given#PATH=}
-		while [ -n "$stet_rest" ]; do
-			case :$PATH: in *:"${stet_rest%%:*}":*) ;; *) PATH=$PATH:${stet_rest%%:*} ;; esac
-			stet_rest=${stet_rest#*:}
-		done
-	fi
-	unset stet_given stet_rest
-fi' >/etc/profile.d/00-stet-path.sh; }`
-
-// furnishing makes a sandbox's files of any actor's.
-const furnishing = addUser + "\n" + keepPath
 
 type createOptions struct {
 	size
@@ -135,12 +104,17 @@ func (t tenant) create(r *http.Request) (reply, error) {
 		sum := pki.ControllersMAC(t.secret, "creation by "+t.token+" of "+key)
 		req.NewName, req.RequestId = sandboxName(sum), sum[26:]
 	}
-	labels, left := maps.Clone(req.Labels), req.Lifetime
-	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
 	ctx, cancel := toTheEnd(r.Context())
 	defer cancel()
+	from, err := t.origin(ctx, options.TemplateID)
+	if err != nil {
+		return reply{}, err
+	}
+	maps.Copy(req.Labels, from.labels())
+	labels, left := maps.Clone(req.Labels), req.Lifetime
+	req.Labels[unpreparedLabel], req.Lifetime = flag(true), withStartTime(left)
 	b := sandbox{tenant: t}
-	if b.actor, err = t.launch(ctx, options.TemplateID, req); err == nil && key != "" { // A repetition may get the first answer.
+	if b.actor, err = t.launch(ctx, options.TemplateID, from, req); err == nil && key != "" { // A repetition may get the first answer.
 		b, err = t.find(ctx, b.id())
 	}
 	if err != nil {
@@ -155,28 +129,51 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	return reply{status: http.StatusCreated, body: b.description()}, err
 }
 
-// launch starts an actor from the first that a template names: a snapshot, a shared actor, or an image.
-func (t tenant) launch(ctx context.Context, template string, req *v1.ForkRequest) (*v1.Actor, error) {
-	snapshots, err := t.snapshots(ctx, template)
-	if err != nil {
-		return nil, err
-	} else if len(snapshots) > 0 {
-		req.Name, req.Suspended = snapshots[0].Name, snapshots[0].Spec.Labels[rebootsLabel] != ""
+// An origin is the tenant's own snapshot or template with a name. It has at most one of them.
+type origin struct {
+	snapshot *v1.Actor
+	built    *v1.Template
+}
+
+func (t tenant) origin(ctx context.Context, name string) (o origin, _ error) {
+	snapshots, err := t.snapshots(ctx, name)
+	if len(snapshots) > 0 {
+		o.snapshot = snapshots[0]
+	} else if err == nil {
+		o.built, err = t.template(ctx, name)
+	}
+	return o, err
+}
+
+// labels returns those that its sandboxes take from it.
+func (o origin) labels() map[string]string {
+	inherited := o.snapshot.GetSpec().GetLabels()
+	labels := map[string]string{userLabel: cmp.Or(o.built.GetUser(), inherited[userLabel]), dirLabel: cmp.Or(o.built.GetDir(), inherited[dirLabel])}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	return labels
+}
+
+// launch starts an actor from the first that a name stands for: its origin, a shared actor, or an image.
+func (t tenant) launch(ctx context.Context, template string, from origin, req *v1.ForkRequest) (*v1.Actor, error) {
+	if from.snapshot != nil {
+		req.Name, req.Suspended = from.snapshot.Name, from.snapshot.Spec.Labels[rebootsLabel] != ""
 		return t.stet.ForkWith(ctx, req)
 	}
-	if spec.ValidateName(template) == nil {
+	if from.built == nil && spec.ValidateName(template) == nil {
 		req.Template = template
 		if a, err := t.stet.ForkWith(ctx, req); !isNotFound(err) {
 			return a, err
 		}
 	}
 	image := template
-	if template == defaultTemplate {
+	if from.built != nil {
+		image, req.MemoryBytes, req.Cpus = from.built.Image, cmp.Or(req.MemoryBytes, from.built.MemoryBytes), cmp.Or(req.Cpus, &from.built.Cpus)
+	} else if template == defaultTemplate {
 		image = ""
 	} else if !strings.ContainsAny(template, ":/") {
 		// A bare word is never sought in a registry, where anyone may have taken the name of one of E2B's templates.
 		if _, err := t.stet.Image(ctx, template); isNotFound(err) || connect.CodeOf(err) == connect.CodeInvalidArgument {
-			return nil, rpc.Errorf(connect.CodeNotFound, "template %.80q was not found: name a snapshot, a shared actor, an image's id, or a reference with a tag", template)
+			return nil, rpc.Errorf(connect.CodeNotFound, "template %.80q was not found: name a built one, a snapshot, a shared actor, an image's id, or a reference with a tag", template)
 		} else if err != nil {
 			return nil, err
 		}
@@ -194,7 +191,7 @@ func (b *sandbox) prepare(ctx context.Context, labels map[string]string, left *d
 			return err
 		}
 	}
-	if err := b.script(ctx, furnishing); err != nil {
+	if err := b.script(ctx, account.Furnish); err != nil {
 		return err
 	}
 	if home, err := b.filesOf(defaultUser).Stat(ctx, "~"); err == nil && home.Path != defaultHome {

@@ -71,7 +71,7 @@ func (b sandbox) script(ctx context.Context, text string, args ...string) error 
 	return err
 }
 
-// absolute resolves a path that may start in the user's home.
+// absolute resolves a path that may start in the user's home, or in the template's directory.
 func (b sandbox) absolute(ctx context.Context, p string) (string, error) {
 	if !utf8.ValidString(p) || strings.ContainsRune(p, 0) {
 		return "", invalid("invalid path %.80q: use UTF-8 without NUL", p)
@@ -79,6 +79,8 @@ func (b sandbox) absolute(ctx context.Context, p string) (string, error) {
 		return path.Clean(p), nil
 	} else if p == "~" || strings.HasPrefix(p, "~/") {
 		p = p[1:]
+	} else if dir := b.label(dirLabel); dir != "" {
+		return path.Join(dir, p), nil
 	}
 	home, err := b.home(ctx)
 	return path.Join(home, p), err

@@ -15,6 +15,7 @@ import (
 	pb "github.com/stet-run/stet/api/e2b"
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/e2b/account"
 )
 
 const (
@@ -37,7 +38,7 @@ func (b sandbox) start(ctx context.Context, m *pb.Start, send func(*pb.ProcessRe
 	req := &v1.StartCommandRequest{
 		Name: b.actor.Name, Id: newName(processPrefix), RequestId: rand.Text(), Args: append([]string{m.Process.GetCmd()}, m.Process.GetArgs()...),
 		// Each copy of the sandbox inherits its processes' environments, and a template's copies are other tenants'.
-		Env: append([]string{"USER=" + b.user, "LOGNAME=" + b.user, "E2B_SANDBOX=true", "E2B_SANDBOX_ID=" + b.address().Public()}, env...),
+		Env: append([]string{"USER=" + b.user, "LOGNAME=" + b.user, account.Marker, "E2B_SANDBOX_ID=" + b.address().Public()}, env...),
 		Dir: dir, User: b.user, Login: true, Terminal: terminal(m.Pty), Stdin: !isFalse(m.Stdin), AllOutput: true,
 	}
 	if deadline, ok := ctx.Deadline(); ok { // The packages give a command's timeout as that of the call.

@@ -71,7 +71,7 @@ func isNotFound(err error) bool { return connect.CodeOf(err) == connect.CodeNotF
 
 // refusedParts names the parts of the protocol that are not served, by a word in their paths.
 var refusedParts = map[string]string{
-	"templates": "template builds and tags", "volumes": "volumes", "volumecontent": "volumes", "secrets": "secrets",
+	"templates": "this call on templates", "volumes": "volumes", "volumecontent": "volumes", "secrets": "secrets",
 	"metrics": "sandboxes' metrics", "logs": "sandboxes' logs", "paused-retention": "a limit on a pause", "events": "events and webhooks",
 }
 

@@ -30,6 +30,8 @@ const (
 	unpreparedLabel = ownLabels + "unprepared"
 	// homeLabel is the default user's home, if the template has given it another than [defaultHome].
 	homeLabel = ownLabels + "home"
+	// userLabel and dirLabel are as whom and where commands run, if a step of the template has chosen that.
+	userLabel, dirLabel = ownLabels + "user", ownLabels + "dir"
 	// wakesLabel lets any use resume the sandbox.
 	wakesLabel = ownLabels + "auto-resume"
 	// rebootsLabel says that it goes on without its processes after its present pause, and timeoutRebootsLabel after one at its timeout.

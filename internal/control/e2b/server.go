@@ -21,8 +21,9 @@ import (
 // Config describes the controller that a [Server] is part of.
 type Config struct {
 	Identity *pki.Identity
-	// Address is the host:port of its API.
+	// Address is the host:port of its API, and Client calls that.
 	Address string
+	Client  *client.Client
 	// Secret is that of its key to the store, from which sandboxes' access tokens derive.
 	Secret string
 	// Share bounds the memory that a tenant's calls take here, before and beside those that they make of the front.
@@ -46,16 +47,12 @@ type Server struct {
 
 // New returns a server without connecting.
 func New(c Config) (*Server, error) {
-	stet, err := client.New(client.Config{Controllers: []string{c.Address}, Identity: c.Identity.PEM()})
-	if err != nil {
-		return nil, err
-	}
 	controllers, err := rpc.NewControllers(c.Identity, []string{c.Address})
 	if err != nil {
 		return nil, err
 	}
 	return &Server{
-		stet: stet, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		stet: c.Client, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		gateways: rpc.NewTransport(c.Identity, pki.Gateway),
 		secret:   c.Secret, share: c.Share, signers: semaphore.NewWeighted(maxSigners), searches: semaphore.NewWeighted(1),
 	}, nil
@@ -63,7 +60,6 @@ func New(c Config) (*Server, error) {
 
 // Close drops its connections.
 func (s *Server) Close() {
-	s.stet.Close()
 	s.controllers.Close()
 	s.gateways.CloseIdleConnections()
 }
@@ -102,7 +98,18 @@ func (s *Server) routes() http.Handler {
 		"POST /sandboxes/{id}/fork":       onSandbox(sandbox.fork),
 		"POST /sandboxes/{id}/snapshots":  onSandbox(sandbox.snapshot),
 		"GET /snapshots":                  tenant.listSnapshots,
-		"DELETE /templates/{id}":          tenant.deleteSnapshot,
+
+		"POST /v3/templates":                        tenant.reserveBuild,
+		"GET /templates/{id}/files/{hash}":          tenant.offerUpload,
+		"POST /v2/templates/{id}/builds/{build}":    tenant.startBuild,
+		"GET /templates/{id}/builds/{build}/status": tenant.describeBuild,
+		"GET /templates":                            tenant.listTemplates,
+		"GET /v2/templates":                         tenant.listTemplates,
+		"GET /v2/templates/{id}":                    tenant.describeTemplate,
+		"GET /templates/{id}/{part}":                tenant.describePart,
+		"POST /templates/tags":                      tenant.assignTags,
+		"DELETE /templates/tags":                    tenant.removeTags,
+		"DELETE /templates/{id}":                    tenant.deleteTemplate,
 	} {
 		mux.Handle(pattern, s.withKey(serve))
 	}
@@ -132,7 +139,7 @@ func (s *Server) routes() http.Handler {
 	mux.Handle("GET /health", s.withAccessToken(reply{status: http.StatusNoContent}))
 	mux.Handle("POST "+address.PortPath+"{label}", rpc.Only(answering(s.openPort), pki.Gateway))
 	mux.Handle("GET /sandboxes/metrics", answering(refuseCall))
-	mux.Handle("DELETE /templates/tags", answering(refuseCall))
+	mux.HandleFunc("PUT /uploads/{hash}", s.takeUpload)
 	mux.Handle("/", answering(refuseCall))
 	return mux
 }

@@ -38,6 +38,12 @@ var tenantCalls = []string{
 	// These name no actor, and keep to the images of [caller.Tenant].
 	api.ImageServicePullImageProcedure, api.ImageServiceImportImageProcedure, api.ImageServiceGetImageProcedure,
 	api.ImageServiceListImagesProcedure, api.ImageServiceRemoveImageProcedure,
+
+	// So do these, to its templates and builds.
+	api.TemplateServiceUploadBuildFilesProcedure, api.TemplateServiceGetBuildFilesProcedure, api.TemplateServiceStartBuildProcedure,
+	api.TemplateServiceReserveBuildProcedure, api.TemplateServiceGetBuildProcedure, api.TemplateServiceCancelBuildProcedure,
+	api.TemplateServicePruneBuildCacheProcedure, api.TemplateServiceGetTemplateProcedure, api.TemplateServiceListTemplatesProcedure,
+	api.TemplateServiceTagTemplateProcedure, api.TemplateServiceRemoveTemplateProcedure,
 }
 
 // callerHeader carries the role and node of a call that a controller passes on, and tokenHeader its token's ID.

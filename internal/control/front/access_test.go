@@ -21,7 +21,8 @@ import (
 
 // A tenant may have thousands of calls. The crowd bounds their messages, and one that holds more needs a bound of its own, and a test of that.
 var callsByBound = map[string]string{
-	"only its messages":                  "Run Inspect Checkpoint Remove Suspend Resume Fork Rollback Restart History Update ListQuotas ReadFeed GetImage ListImages RemoveImage ListCommands HoldCommand",
+	"only its messages":                  "Run Inspect Checkpoint Remove Suspend Resume Fork Rollback Restart History Update ListQuotas ReadFeed GetImage ListImages RemoveImage ListCommands HoldCommand GetBuildFiles GetTemplate TagTemplate RemoveTemplate",
+	"the turns of package build":         "UploadBuildFiles StartBuild ReserveBuild GetBuild CancelBuild PruneBuildCache ListTemplates",
 	"the crowd's heavy places":           "RunArchive Exec AttachCommand " + path.Base(rpc.ContentPath),
 	"the leader's shares":                "List Check Export Import",
 	"the proxy's places for indexes":     "Logs Events",

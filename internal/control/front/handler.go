@@ -47,6 +47,7 @@ func Handler(c Config) http.Handler {
 	allow("/"+api.QuotaServiceName+"/", leader, pki.Admin)
 	allow("/"+api.FeedServiceName+"/", leader, pki.Admin)
 	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
+	allow("/"+api.TemplateServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, c.Proxy.Exec, HandlerOptions), pki.Admin)
 	path, service := api.NewCommandServiceHandler(c.Proxy.Commands(), HandlerOptions)
 	allow(path, service, pki.Admin)

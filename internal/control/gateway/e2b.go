@@ -92,6 +92,7 @@ func (e *e2bHosts) toController(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(base)
 			rpc.PassOn(p.Out)
+			p.Out.Header.Set(address.HostHeader, p.In.Host)
 		},
 		Transport: rotating{e.relayed}, BufferPool: tunnel.Buffers, FlushInterval: -1, ErrorLog: e.log,
 		ErrorHandler: answerInDoubt,

@@ -130,7 +130,7 @@ func (ks *Keys) complete(id, recovery string) error {
 	if err := ks.t.Sync(ks.t.ctx); err != nil { // No plain write is then on its way.
 		return err
 	}
-	if err := errors.Join(ks.t.config.Index.EncryptAll(ks.t.ctx), ks.rewrapAll()); err != nil {
+	if err := errors.Join(ks.t.config.Index.EncryptAll(ks.t.ctx), ks.rewrapAll(), ks.t.config.Repo.RewrapTemplates(ks.t.ctx)); err != nil {
 		return err
 	}
 	return ks.change(func(c keyring.Choice) keyring.Choice {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -88,9 +89,17 @@ func (svc createService) run(ctx context.Context, req *v1.RunRequest, seed *arch
 
 func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
 	if try.Earlier != nil {
-		return svc.awaitStart(ctx, try.Earlier.Actor)
+		a, err := svc.awaitStart(ctx, try.Earlier.Actor)
+		if err != nil || a.Spec.GetImage() == "" {
+			return a, err
+		}
+		m, err := svc.images.open(ctx, a.Spec.Image)
+		return a, cmp.Or(err, svc.startTemplate(ctx, a, m.Config))
 	}
-	s := cmp.Or(req.GetSpec(), &v1.Spec{})
+	s := proto.CloneOf(cmp.Or(req.GetSpec(), &v1.Spec{}))
+	if err := svc.useTemplate(ctx, s); err != nil {
+		return nil, err
+	}
 	actor := spec.Actor{
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
@@ -105,14 +114,16 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
-	if err := svc.images.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
+	config, err := svc.images.chooseImage(ctx, &actor, s.Entrypoint)
+	if err != nil {
 		return nil, err
 	}
-	return svc.create(ctx, try, actor, creation{node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
-		if err := svc.images.claimImage(ctx, actor); err != nil {
+	a, err := svc.create(ctx, try, actor, creation{node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
+		keys, err := svc.images.claimImage(ctx, actor)
+		if err != nil {
 			return err
 		}
-		first, err := svc.repo.Heads.First(id, actor, heads.Owner{})
+		first, err := svc.repo.Heads.FirstOn(id, actor, heads.Owner{}, keys)
 		if err != nil {
 			return err
 		}
@@ -127,6 +138,10 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		_, err = svc.repo.Heads.Insert(ctx, first)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return a, svc.startTemplate(ctx, a, config)
 }
 
 // A creation says how an actor comes to be.

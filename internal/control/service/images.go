@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/build"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/lease"
@@ -28,6 +29,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
@@ -35,10 +37,11 @@ const keepImages, collectEvery = time.Hour, 10 * time.Minute
 
 // An imageService keeps tenants' images.
 type imageService struct {
-	term    *leader.Term
-	repo    *snapshot.Repo
-	clients *peer.Clients
-	quotas  *quotaService
+	term      *leader.Term
+	repo      *snapshot.Repo
+	clients   *peer.Clients
+	quotas    *quotaService
+	templates *build.Service
 }
 
 // importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
@@ -73,14 +76,14 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (_ api.ImageS
 }
 
 // imported takes a worker's answer, and gives the caller the build. There is none if the worker has found an entry, or made one itself.
-func (svc imageService) imported(ctx context.Context, build string, res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
+func (svc imageService) imported(ctx context.Context, build string, keys keyring.Wrapped, res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
 	if rpc.Passing(err) {
 		return nil, rpc.Errorf(connect.CodeUnavailable, "lost the worker that unpacks the image: %s", rpc.Message(err))
 	} else if err != nil {
 		return nil, rpc.Errorf(connect.CodeOf(err), "%s", rpc.Message(err))
 	}
 	enter := func(ctx context.Context, tenant, id string) (images.Entry, error) {
-		return svc.repo.Images.Enter(ctx, tenant, id, build)
+		return svc.repo.Images.EnterWith(ctx, tenant, id, build, keys)
 	}
 	// With an entry, only the deletion of a spare build can have failed, which a collection finds.
 	if e, err := svc.image(context.WithoutCancel(ctx), res.Msg.Id, enter); err != nil && e.Build == "" && !errors.Is(err, blob.ErrNotFound) {
@@ -103,7 +106,7 @@ func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.P
 	pull.Header().Set(wire.Tenant, caller.Tenant(ctx))
 	pull.Header().Set(wire.Build, build)
 	res, err := worker.PullImage(ctx, pull)
-	return svc.imported(ctx, build, res, err)
+	return svc.imported(ctx, build, keyring.Wrapped{}, res, err)
 }
 
 // ImportImage implements the API.
@@ -125,7 +128,7 @@ func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStr
 		return nil, err
 	}
 	res, err := stream.CloseAndReceive()
-	return svc.imported(ctx, build, res, err)
+	return svc.imported(ctx, build, keyring.Wrapped{}, res, err)
 }
 
 // image reads the caller's entry for an image with find.
@@ -178,7 +181,7 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 		return nil, err
 	}
 	if user := users[e.Build]; user != "" {
-		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that actor first", spec.Bare(user))
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that first", spec.Bare(user))
 	}
 	if err = svc.repo.Images.Remove(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
@@ -186,7 +189,7 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	return wire.Image(e), err
 }
 
-// imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.
+// imageUsers names an actor or a template for each build that has one. It leaves out none that was on record before the call.
 func (svc imageService) imageUsers(ctx context.Context) (users map[string]string, err error) {
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
 		return nil, err
@@ -197,40 +200,65 @@ func (svc imageService) imageUsers(ctx context.Context) (users map[string]string
 		}
 		users = s.ImageUsers()
 	})
+	if err != nil {
+		return nil, err
+	}
+	tagged, err := svc.templates.Tagged(ctx)
+	for image, template := range tagged {
+		e, err := svc.repo.Images.Get(ctx, image[0], image[1])
+		if err != nil && !errors.Is(err, heads.ErrNotFound) {
+			return nil, err
+		}
+		users[e.Build] = "the template " + template
+	}
 	return users, err
 }
 
-// chooseImage pins the image that a new actor asks for, and takes its command from it.
-func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
-	var config spec.ImageConfig
+// open describes one of the caller's images, with its configuration.
+func (svc imageService) open(ctx context.Context, id string) (images.Image, error) {
+	e, err := svc.image(ctx, id, func(ctx context.Context, tenant, id string) (images.Entry, error) {
+		e, err := svc.repo.Images.Get(ctx, tenant, id)
+		if err == nil {
+			e.Config, err = svc.repo.Images.Config(ctx, e)
+		}
+		return e, err
+	})
+	return e.Image, err
+}
+
+// chooseImage pins the image that a new actor asks for, takes its command from it, and returns its configuration.
+func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) (config spec.ImageConfig, _ error) {
 	if id := actor.Image; id != "" {
 		if !spec.IsImageID(id) {
 			pulled, err := svc.PullImage(ctx, connect.NewRequest(&v1.PullImageRequest{Reference: id}))
 			if err != nil {
-				return err
+				return config, err
 			}
 			id = pulled.Msg.Id
 		}
-		e, err := svc.image(ctx, id, svc.repo.Images.Get)
+		m, err := svc.open(ctx, id)
 		if err != nil {
-			return err
+			return config, err
 		}
-		actor.Image, config = spec.PinImage(e.ID, e.Build), e.Config
+		actor.Image, config = spec.PinImage(m.ID, m.Build), m.Config
+		if m.Private && len(config.Command(entrypoint, actor.Args)) == 0 { // A template may be only for commands.
+			actor.Args, entrypoint = spec.NoProgram(), new("")
+		}
 	}
 	actor.Args = config.Command(entrypoint, actor.Args)
-	return nil
+	return config, nil
 }
 
-// claimImage keeps the image of an actor that is on record from being collected.
-func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error {
+// claimImage keeps the image of an actor that is on record from being collected, and returns its keys.
+func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) (keyring.Wrapped, error) {
 	if actor.Image == "" {
-		return nil
+		return keyring.Wrapped{}, nil
 	}
 	e, err := svc.image(ctx, actor.ImageID(), svc.repo.Images.Use)
 	if err == nil && e.Build != actor.ImageBuild() {
-		return rpc.Errorf(connect.CodeAborted, "the image has just been replaced: try again")
+		err = rpc.Errorf(connect.CodeAborted, "the image has just been replaced: try again")
 	}
-	return err
+	return e.Keys, err
 }
 
 // collectImages runs until the term ends.

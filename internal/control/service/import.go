@@ -79,12 +79,12 @@ func (svc exportService) importOnce(ctx context.Context, try *request.Attempt, r
 			return err
 		}
 		defer free()
-		first, err := repo.Heads.First(id, actor, heads.Owner{})
+		first, err := repo.Heads.FirstOn(id, actor, heads.Owner{}, im.ImageKeys)
 		if err == nil {
 			first, err = im.Store(ctx, first)
 		}
 		if err == nil {
-			err = svc.creator.images.claimImage(ctx, actor)
+			_, err = svc.creator.images.claimImage(ctx, actor)
 		}
 		if err != nil {
 			return err

@@ -17,8 +17,10 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/build"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/peer"
 	"github.com/stet-run/stet/internal/control/request"
@@ -37,8 +39,10 @@ type Config struct {
 	Name     string
 	Identity *pki.Identity
 	Clients  *peer.Clients
-	Store    blob.Store
-	Repo     *snapshot.Repo
+	// Self calls this controller's own API.
+	Self  *client.Client
+	Store blob.Store
+	Repo  *snapshot.Repo
 	// Keys are the cluster's, and those of Repo.
 	Keys *keyring.Cluster
 	// Dir is the controller's own.
@@ -110,7 +114,8 @@ func Start(t *leader.Term, config Config) *Services {
 	losses := lossFinder{t, describer}
 	lifecycle := lifecycleService{t, repo, describer, losses, quotas}
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
-	images := imageService{t, repo, clients, quotas}
+	images := imageService{term: t, repo: repo, clients: clients, quotas: quotas}
+	images.templates = build.New(build.Config{Term: t, Store: repo.Templates, Host: buildHost{&images, room}, Client: config.Self})
 	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
@@ -118,6 +123,7 @@ func Start(t *leader.Term, config Config) *Services {
 
 	go nodes.revokeRemoved()
 	go images.collectImages()
+	go images.templates.Maintain()
 	go room.shedHistory()
 	go room.publishCharges()
 	go room.measureStore()
@@ -141,6 +147,7 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
 	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
+	mux.Handle(api.NewTemplateServiceHandler(s.calls.imageService.templates, options))
 	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
 	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(s.term.Members), options))
 	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))

@@ -74,7 +74,7 @@ func (svc *usageMeter) outdate(ctx context.Context, tenant string) error {
 	return nil
 }
 
-// holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images. Nobody may modify the result.
+// holdings returns the stored bytes of a tenant's actors by their IDs, and those of its images and builds. Nobody may modify the result.
 // It lists their objects only if they are so few.
 func (svc *usageMeter) holdings(ctx context.Context, tenant string, listed int) (map[string]int64, error) {
 	t := svc.term
@@ -118,10 +118,14 @@ func (svc *usageMeter) holdings(ctx context.Context, tenant string, listed int) 
 		})
 	}
 	entries, err := svc.repo.Images.List(ctx, tenant)
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	cached, cacheErr := svc.repo.Templates.Stored(ctx, tenant)
+	if err := cmp.Or(group.Wait(), err, cacheErr); err != nil {
 		return nil, err
 	}
 	held := map[string]int64{}
+	if cached > 0 {
+		held[images.Holder(tenant)] = cached
+	}
 	for i, id := range ids {
 		held[id] = sizes[i]
 	}

@@ -45,6 +45,9 @@ const Tenant = "Stet-Tenant"
 // Build names the header that tells it as which build. The leader then enters that itself, and takes only the image's ID from the answer.
 const Build = "Stet-Build"
 
+// TemplateRing names the header that tells it that the image is a template. It has the ring of the build in base64, or a dash for none.
+const TemplateRing = "Stet-Template-Ring"
+
 // Image describes a stored image.
 func Image(e images.Entry) *v1.Image {
 	return &v1.Image{Id: e.ID, Source: e.Source, SizeBytes: e.Size, StoredBytes: e.Stored, LastUsed: timestamppb.New(e.Used)}

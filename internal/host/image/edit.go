@@ -94,7 +94,7 @@ func setXattrs(file string, records map[string]string) error {
 		_, err = unix.Listxattr(file, list)
 	}
 	for name := range strings.SplitSeq(string(list), "\x00") {
-		if _, listed := records[xattrRecord+name]; isKept(name) && !listed {
+		if _, listed := records[xattrRecord+name]; KeepsAttribute(name) && !listed {
 			err = errors.Join(err, unix.Removexattr(file, name))
 		}
 	}

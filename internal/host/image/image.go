@@ -112,6 +112,8 @@ func newImage(config blob, layers []blob) (*Image, error) {
 		return nil, fmt.Errorf("the image's root is of the unknown type %.20q", file.RootFS.Type)
 	case len(layers) != len(file.RootFS.DiffIDs):
 		return nil, fmt.Errorf("the image has %d layers, and its configuration lists %d", len(layers), len(file.RootFS.DiffIDs))
+	case slices.Contains(file.RootFS.DiffIDs, oci.Hash{}):
+		return nil, errors.New("the configuration lists a layer without a digest")
 	case len(layers) > maxLayers:
 		return nil, fmt.Errorf("the image has %d layers: use at most %d", len(layers), maxLayers)
 	}
@@ -130,6 +132,12 @@ func newImage(config blob, layers []blob) (*Image, error) {
 	}
 	id, _, err := oci.SHA256(bytes.NewReader(raw))
 	return &Image{ID: id.String(), Config: usage, Dirs: dirs, rawConfig: raw, diffIDs: file.RootFS.DiffIDs, layers: layers}, err
+}
+
+// OfRoot returns an image whose files are those of a tar stream. It can only be unpacked, and only once.
+func OfRoot(id string, config spec.ImageConfig, root io.Reader) *Image {
+	layer := blob{open: func() (io.ReadCloser, error) { return io.NopCloser(root), nil }}
+	return &Image{ID: id, Config: config, Dirs: []string{config.Dir}, diffIDs: []oci.Hash{{}}, layers: []blob{layer}}
 }
 
 // WriteArchive writes the image as `docker save` would, with its layers compressed as they are.

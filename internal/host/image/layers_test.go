@@ -91,7 +91,7 @@ func TestAFileHasExactlyTheAttributesOfItsEntry(t *testing.T) {
 		list := make([]byte, 1000)
 		n, err := unix.Listxattr(filepath.Join(root, name), list)
 		must(t, err)
-		got := slices.DeleteFunc(strings.Split(string(list[:n]), "\x00"), func(x string) bool { return !isKept(x) })
+		got := slices.DeleteFunc(strings.Split(string(list[:n]), "\x00"), func(x string) bool { return !KeepsAttribute(x) })
 		if strings.Join(got, " ") != want {
 			t.Errorf("%s has %q", name, got)
 		}

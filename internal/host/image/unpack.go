@@ -38,13 +38,16 @@ const (
 	xattrRecord   = "SCHILY.xattr."
 )
 
+// ErrXz refuses a stream that is compressed so. A dictionary of its own choice could take gigabytes.
+var ErrXz = errors.New("it is compressed by xz, which Stet does not read: use gzip, zstd or bzip2")
+
 // Decompress returns the content of a stream that may be compressed by gzip, zstd or bzip2.
 func Decompress(r io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(r, 1<<20)
 	magic, _ := buffered.Peek(10) // An error comes again with the first read.
 	switch start := magic[:min(len(magic), 4)]; {
 	case bytes.HasPrefix(magic, []byte("\xfd7zXZ\x00")):
-		return nil, errors.New("it is compressed by xz, which Stet does not read: use gzip, zstd or bzip2")
+		return nil, ErrXz
 	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
 		return io.NopCloser(bzip2.NewReader(buffered)), nil
 	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
@@ -143,7 +146,7 @@ func (u *unpacker) read(layer blob, digest string, c changeset) error {
 	if _, err := io.Copy(io.Discard, io.LimitReader(in, 16<<20)); err != nil { // padding
 		return err
 	}
-	if hex.EncodeToString(sum.Sum(nil)) != digest {
+	if digest != "" && hex.EncodeToString(sum.Sum(nil)) != digest {
 		return errors.New("its content does not match its digest")
 	}
 	return errors.Join(c.whiteouts.finish(), c.additions.finish())
@@ -198,12 +201,13 @@ func (u *unpacker) restrict(h *tar.Header) {
 	h.Format, h.Xattrs = tar.FormatPAX, nil //nolint:staticcheck // The writer would add them again.
 	maps.DeleteFunc(h.PAXRecords, func(key, _ string) bool {
 		name, ok := strings.CutPrefix(key, xattrRecord)
-		return !ok || !isKept(name)
+		return !ok || !KeepsAttribute(name)
 	})
 	u.xattrs = u.xattrs || len(h.PAXRecords) > 0
 }
 
-func isKept(xattr string) bool {
+// KeepsAttribute reports whether an image's files can have an extended attribute of that name.
+func KeepsAttribute(xattr string) bool {
 	return strings.HasPrefix(xattr, "user.") || strings.HasPrefix(xattr, "system.posix_acl_") || xattr == "security.capability"
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func (in *parts) openImage(ctx context.Context) (page.Space, error) {
-	image, err := in.host.repo.Packs.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).Open(ctx, in.record.ImageManifest)
+	image, err := in.host.repo.Packs.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).WithRing(in.record.Ring).Open(ctx, in.record.ImageManifest)
 	if err != nil {
 		return nil, err
 	}

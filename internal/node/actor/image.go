@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 const (
@@ -77,7 +78,7 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 }
 
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
-func (c *imageCache) hold(ctx context.Context, build string) error {
+func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.copyLocked(build)
@@ -94,22 +95,22 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 	if m.stop == nil {
 		var stocking context.Context
 		stocking, m.stop = context.WithCancel(context.Background())
-		go c.stock(stocking, build)
+		go c.stock(stocking, build, ring)
 	}
 	return os.MkdirAll(c.cache(build), 0o700)
 }
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
-func (c *imageCache) stock(ctx context.Context, build string) {
+func (c *imageCache) stock(ctx context.Context, build string, ring *keyring.Ring) {
 	stocked := filepath.Join(c.cache(build), stockedFile)
 	_ = timers.Sleep(ctx, time.Second)
 	_ = retry.Do(ctx, 2*time.Second, time.Minute, func() error { // It fails only when nobody needs the build.
 		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
 			return nil
 		}
-		m, err := c.repo.Images.Build(ctx, build)
+		m, err := c.repo.Images.WithRing(ring).Build(ctx, build)
 		if err == nil {
-			err = c.repo.Packs.WithCache(c.cache(build)).StockWhole(ctx, m.Manifest)
+			err = c.repo.Packs.WithCache(c.cache(build)).WithRing(ring).StockWhole(ctx, m.Manifest)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
@@ -126,13 +127,13 @@ func (in builder) holdImage() error {
 	if in.record.Spec.Image == "" {
 		return nil
 	}
-	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild())
+	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild(), in.record.Ring)
 }
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.
 func (in builder) useImage(ctx context.Context, disk *volume.Config) error {
 	actor := in.record.Spec
-	m, err := in.host.repo.Images.Build(ctx, actor.ImageBuild())
+	m, err := in.host.repo.Images.WithRing(in.record.Ring).Build(ctx, actor.ImageBuild())
 	if err = errors.Join(err, in.holdImage()); err != nil {
 		return fmt.Errorf("open image %s: %w", actor.ImageID(), err)
 	}

@@ -3,6 +3,8 @@ package worker
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,9 +20,11 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/host/image"
+	_ "github.com/stet-run/stet/internal/host/layer" // The program for file calls also serves builds.
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/network"
@@ -28,6 +32,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 const (
@@ -96,6 +101,9 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 		return nil, err
 	}
 	defer done()
+	if stream.RequestHeader().Get(wire.TemplateRing) != "" {
+		return m.importTemplate(ctx, end, stream)
+	}
 	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -117,6 +125,26 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 		return nil, badImage(err)
 	}
 	return m.keep(ctx, end, stream.RequestHeader(), upload.source, found)
+}
+
+// importTemplate stores the files that a build has made. They are unpacked as they arrive.
+func (m *importer) importTemplate(ctx context.Context, end context.CancelCauseFunc, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
+	order := stream.RequestHeader()
+	var config spec.ImageConfig
+	if !stream.Receive() || json.Unmarshal(stream.Msg().TemplateConfig, &config) != nil {
+		return nil, cmp.Or(stream.Err(), rpc.Errorf(connect.CodeInvalidArgument, "the template has no configuration"))
+	}
+	var ring *keyring.Ring
+	if text := order.Get(wire.TemplateRing); text != "-" {
+		ring = &keyring.Ring{}
+		if err := ring.UnmarshalText([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	description := images.Image{Build: order.Get(wire.Build), Source: stream.Msg().Source, Config: config, Private: true}
+	description.ID = fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(description.Build)))
+	entry, err := m.build(ctx, end, m.repo.WithRing(ring), order.Get(wire.Tenant), description, image.OfRoot(description.ID, config, &upload{stream: stream}))
+	return connect.NewResponse(wire.Image(entry)), err
 }
 
 func badImage(err error) error {
@@ -190,7 +218,7 @@ func (m *importer) keep(ctx context.Context, end context.CancelCauseFunc, order 
 	entry, err := find(ctx, tenant, found.ID)
 	if errors.Is(err, heads.ErrNotFound) {
 		source = strings.ToValidUTF8(source[:min(len(source), maxSource)], "")
-		entry, err = m.build(ctx, end, tenant, images.Image{ID: found.ID, Build: build, Source: source, Config: found.Config}, found)
+		entry, err = m.build(ctx, end, m.repo, tenant, images.Image{ID: found.ID, Build: build, Source: source, Config: found.Config}, found)
 		awaited = err == nil
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errTurnOver) {
@@ -211,7 +239,7 @@ func (m *importer) release(ctx context.Context, tenant, id string, awaited bool)
 	close(turn.(chan struct{}))
 }
 
-func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenant string, description images.Image, found *image.Image) (entry images.Entry, _ error) {
+func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, repo *snapshot.Repo, tenant string, description images.Image, found *image.Image) (entry images.Entry, _ error) {
 	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return entry, err
 	}
@@ -236,7 +264,7 @@ func (m *importer) build(ctx context.Context, end context.CancelCauseFunc, tenan
 	defer disk.Close()
 	description.DiskSize, description.Size = disk.Size, int64(disk.Blocks.Written.Len())
 	if description.Build == "" {
-		return m.repo.PutImage(ctx, tenant, description, disk.Blocks)
+		return repo.PutImage(ctx, tenant, description, disk.Blocks)
 	}
-	return images.Entry{Image: description}, m.repo.PutBuild(ctx, tenant, description, disk.Blocks)
+	return images.Entry{Image: description}, repo.PutBuild(ctx, tenant, description, disk.Blocks)
 }

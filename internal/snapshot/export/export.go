@@ -45,7 +45,10 @@ type Header struct {
 }
 
 func (h Header) encode() ([]byte, error) {
-	h.Spec.Quiet, h.Spec.Punctual = 0, nil // An import is woken for no timer.
+	h.Spec.Quiet, h.Spec.Punctual = 0, nil                   // An import is woken for no timer.
+	if c := &h.Image.Config; h.Version < version.Templates { // Such a cluster builds nothing.
+		h.Image.Private, c.Shell, c.OnBuild, c.Start, c.Ready = false, nil, false, nil, nil
+	}
 	return json.Marshal(h)
 }
 
@@ -68,10 +71,10 @@ func Write(ctx context.Context, w io.Writer, key ed25519.PrivateKey, v version.V
 	header.Spec.Name, header.Spec.URLSecret, header.Spec.RequestID = spec.Bare(h.Spec.Name), "", ""
 	generations := []*packstore.Generation{g}
 	if h.Spec.Image != "" {
-		if header.Image, err = repo.Images.Build(ctx, h.Spec.ImageBuild()); err != nil {
+		if header.Image, err = repo.Images.WithRing(h.Ring).Build(ctx, h.Spec.ImageBuild()); err != nil {
 			return fmt.Errorf("image %s: %w", h.Spec.ImageID(), err)
 		}
-		image, err := repo.Packs.Open(ctx, header.Image.Manifest)
+		image, err := repo.Packs.WithRing(h.Ring).Open(ctx, header.Image.Manifest)
 		if err != nil {
 			return fmt.Errorf("image %s: %w", h.Spec.ImageID(), err)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/fsck"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -33,6 +34,9 @@ type Import struct {
 
 	// image is the one that the actor is to have. It has no manifest unless the tenant has it already.
 	image images.Image
+	// ImageKeys are that image's, after [Import.Spec].
+	ImageKeys keyring.Wrapped
+	imageRing *keyring.Ring
 }
 
 // Spec returns that of the actor under a new name. It must be called before [Import.Store].
@@ -47,9 +51,11 @@ func (im *Import) Spec(ctx context.Context, name string) (spec.Actor, error) {
 		image.ID = fmt.Sprintf("sha256:%x", sha256.Sum256(fmt.Appendln(nil, im.Signer(), image.ID, image.Build)))
 		e, err = im.Repo.Images.Get(ctx, im.Tenant, image.ID)
 	}
-	if im.image = e.Image; errors.Is(err, heads.ErrNotFound) {
+	if im.image, im.ImageKeys = e.Image, e.Keys; errors.Is(err, heads.ErrNotFound) {
 		image.Build, image.Manifest, image.Source = format.NewBuild(""), format.Ref{}, fmt.Sprintf("%.500s", image.Source)
-		im.image, err = image, nil
+		if im.image, err = image, nil; image.Private {
+			im.ImageKeys, im.imageRing, err = im.Repo.Images.NewKeys(image.Build)
+		}
 	}
 	actor.Image = spec.PinImage(im.image.ID, im.image.Build)
 	return actor, err
@@ -77,7 +83,7 @@ func (im *Import) Store(ctx context.Context, first heads.Head) (_ heads.Head, er
 		}
 	}()
 	if newImage {
-		err = im.Repo.CopyBuild(ctx, im.Tenant, im.image, im.pages)
+		err = im.Repo.WithRing(im.imageRing).CopyBuild(ctx, im.Tenant, im.image, im.pages)
 	} else if room := im.Room; im.image.Build != "" {
 		im.Room = math.MaxInt64
 		_, err = im.pages(func([]byte) (format.Ref, error) { return format.Ref{}, nil })
@@ -92,7 +98,7 @@ func (im *Import) Store(ctx context.Context, first heads.Head) (_ heads.Head, er
 	}
 	if err == nil && newImage {
 		newImage = false // An entry may land although the call fails. Collection finds either.
-		_, err = im.Repo.Images.Enter(ctx, im.Tenant, im.image.ID, im.image.Build)
+		_, err = im.Repo.Images.EnterWith(ctx, im.Tenant, im.image.ID, im.image.Build, im.ImageKeys)
 	}
 	if err != nil {
 		return first, err

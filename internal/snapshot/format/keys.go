@@ -24,6 +24,18 @@ func HostFilePrefix(hash string) string { return HostFilesPrefix + hash + "/" }
 // BuildsPrefix begins the keys of all images' builds.
 const BuildsPrefix = "imagedata/"
 
+// BuildFilesPrefix begins the keys of the files that builds of templates keep.
+const BuildFilesPrefix = "templatedata/"
+
+// KeyOwnerOf returns under whose keys an object is encrypted, if it is: its actor's ID, or the prefix of its image or of its build's file.
+func KeyOwnerOf(key string) string {
+	if strings.HasPrefix(key, BuildsPrefix) || strings.HasPrefix(key, BuildFilesPrefix) {
+		return path.Dir(key) + "/"
+	}
+	actor, _ := HeadOf(key)
+	return actor
+}
+
 // DescriptionName ends the key of the object that describes a build.
 const DescriptionName = "image"
 

@@ -132,7 +132,7 @@ func (c *check) actor(ctx context.Context, id string) (Report, error) {
 		report.Problems, report.Stuck = append(report.Problems, fmt.Sprintf("%s: %v", what, problem)), report.Stuck || first
 		return nil
 	}
-	if err := note("image "+h.Spec.ImageID(), c.parts.images.Check(ctx, c.packs, h.Spec), true, func(now heads.Head) bool { return now.State != heads.Removed }); err != nil {
+	if err := note("image "+h.Spec.ImageID(), c.parts.images.Check(ctx, c.packs, h.Spec, h.Ring), true, func(now heads.Head) bool { return now.State != heads.Removed }); err != nil {
 		return report, err
 	}
 	usable := len(report.Problems) == 0

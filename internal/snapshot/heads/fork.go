@@ -72,7 +72,7 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	if source.Afresh {
 		child.Needs, child.Footprint.Memory = nil, 0
 	}
-	keys, err := t.cluster().Fork(newID, parent.ID, parent.Keys, m.Reads(source.Manifest))
+	keys, err := t.packs.Cluster().Fork(newID, parent.ID, parent.Keys, m.Reads(source.Manifest))
 	if err = cmp.Or(err, t.setKeys(&child, keys)); err != nil {
 		return Head{}, err
 	}

@@ -83,18 +83,10 @@ func (h *Head) encryptSpec() error {
 	return err
 }
 
-// cluster returns the keys of a controller's table. Any other has none.
-func (t *Table) cluster() *keyring.Cluster {
-	if c, ok := t.packs.Keys().(*keyring.Cluster); ok {
-		return c
-	}
-	return &keyring.Cluster{}
-}
-
 // setKeys gives a head keys that the cluster has wrapped, unless those are zero.
 func (t *Table) setKeys(h *Head, keys keyring.Wrapped) (err error) {
 	if h.Keys = keys; h.Encrypted() {
-		h.Ring, err = t.cluster().Ring(h.ID, keys)
+		h.Ring, err = t.packs.Cluster().Ring(h.ID, keys)
 	}
 	return err
 }
@@ -105,7 +97,7 @@ func (t *Table) Rewrap(ctx context.Context, id string) error {
 		if h.State == Removed {
 			return ErrDone
 		}
-		keys, err := t.cluster().Rewrap(id, h.Keys)
+		keys, err := t.packs.Cluster().Rewrap(id, h.Keys)
 		switch {
 		case h.locked != nil:
 			return h.locked

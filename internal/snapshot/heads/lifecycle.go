@@ -8,6 +8,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/wallclock"
+	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // Create writes the first head of an actor, at generation 0. Its first owner,
@@ -22,9 +24,17 @@ func (t *Table) Create(ctx context.Context, id string, actor spec.Actor, owner O
 
 // First returns the head that [Table.Create] would insert. It has new keys if one of the cluster's is in use.
 func (t *Table) First(id string, actor spec.Actor, owner Owner) (Head, error) {
+	return t.FirstOn(id, actor, owner, keyring.Wrapped{})
+}
+
+// FirstOn is [Table.First] for an actor whose image has those keys.
+func (t *Table) FirstOn(id string, actor spec.Actor, owner Owner, image keyring.Wrapped) (Head, error) {
 	first := Head{ID: id, Spec: actor}
 	first.hand(owner)
-	err := t.setKeys(&first, t.cluster().Issue(id))
+	keys, err := t.packs.Cluster().IssueOn(id, format.BuildsPrefix+actor.ImageBuild()+"/", image)
+	if err == nil {
+		err = t.setKeys(&first, keys)
+	}
 	return first, err
 }
 

@@ -5,22 +5,41 @@ import (
 	"fmt"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // Check checks the image that an actor runs on, if it has one.
-func (c *Catalog) Check(ctx context.Context, packs *packstore.Checker, actor spec.Actor) error {
+func (c *Catalog) Check(ctx context.Context, packs *packstore.Checker, actor spec.Actor, ring *keyring.Ring) error {
 	if actor.Image == "" {
 		return nil
 	}
-	return c.checkBuild(ctx, packs, actor.ImageBuild())
+	return c.WithRing(ring).checkBuild(ctx, packs, actor.ImageBuild())
 }
 
 func (c *Catalog) checkBuild(ctx context.Context, packs *packstore.Checker, name string) error {
 	build, err := c.Build(ctx, name)
 	if err == nil {
 		_, _, err = packs.Check(ctx, build.Manifest)
+	}
+	return err
+}
+
+// checkEntry needs no keys, so of an encrypted build it only looks for the objects.
+func (c *Catalog) checkEntry(ctx context.Context, e Entry) error {
+	if e.Keys == (keyring.Wrapped{}) {
+		return c.checkBuild(ctx, c.packs.NewChecker(false), e.Build)
+	}
+	m, err := c.packs.Manifest(ctx, e.Manifest)
+	if err != nil {
+		return err
+	}
+	missing, err := c.packs.Missing(ctx, append(m.Reads(e.Manifest), BuildPrefix(e.Build)+format.DescriptionName))
+	if err == nil && len(missing) > 0 {
+		err = blob.ErrNotFound
 	}
 	return err
 }
@@ -33,7 +52,7 @@ func (c *Catalog) DropBroken(ctx context.Context) (ids []string, _ error) {
 		return nil, err
 	}
 	for _, e := range entries {
-		err := c.checkBuild(ctx, c.packs.NewChecker(false), e.Build)
+		err := c.checkEntry(ctx, e)
 		if heads.IsDamage(err) {
 			ids, err = append(ids, e.ID), c.swapEntry(ctx, Entry{Removed: true, key: e.key, etag: e.etag})
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
@@ -51,6 +52,8 @@ type Image struct {
 	DiskSize int64 `json:"disk_size"`
 	Size     int64 `json:"size"`
 	Stored   int64 `json:"stored"`
+	// Private says that it is to be encrypted, wherever it is copied.
+	Private bool `json:"private,omitempty"`
 }
 
 // An Entry is a tenant's hold on a build, as it was when it was read.
@@ -59,6 +62,8 @@ type Entry struct {
 	Used    time.Time `json:"used"`
 	Removed bool      `json:"removed,omitempty"`
 	Token   string    `json:"token"`
+	// Keys are zero unless the build is encrypted. The entry then has no Config.
+	Keys keyring.Wrapped `json:"keys,omitzero"`
 
 	key, etag string
 }
@@ -76,7 +81,19 @@ func (c *Catalog) Describe(ctx context.Context, m Image) error {
 // Enter gives a tenant a build of an image, or [blob.ErrNotFound] if that has no description.
 // If the tenant has the image by then, it deletes the build and returns that entry.
 func (c *Catalog) Enter(ctx context.Context, tenant, id, build string) (Entry, error) {
-	m, err := c.Build(ctx, build)
+	return c.EnterWith(ctx, tenant, id, build, keyring.Wrapped{})
+}
+
+// EnterWith is [Catalog.Enter] for a build that has those keys.
+func (c *Catalog) EnterWith(ctx context.Context, tenant, id, build string, keys keyring.Wrapped) (Entry, error) {
+	ring, err := c.ringOf(build, keys)
+	if err != nil {
+		return Entry{}, err
+	}
+	m, err := c.WithRing(ring).Build(ctx, build)
+	if ring != nil {
+		m.Config = spec.ImageConfig{}
+	}
 	m.ID, m.Build = id, build // Its builder must not have another's entered, or deleted.
 	for err == nil {
 		var e Entry
@@ -85,7 +102,7 @@ func (c *Catalog) Enter(ctx context.Context, tenant, id, build string) (Entry, e
 		} else if err != nil || !e.Removed {
 			return e, err
 		}
-		e.Image, e.Removed, e.Used = m, false, time.Now()
+		e.Image, e.Keys, e.Removed, e.Used = m, keys, false, time.Now()
 		if err = c.swapEntry(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 			err = nil
 		}

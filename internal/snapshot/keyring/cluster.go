@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
@@ -68,7 +69,7 @@ func (c *Cluster) Use(id string) error {
 type secrets struct {
 	_   struct{} `cbor:",toarray"`
 	Own secret
-	// Ancestors is by their IDs.
+	// Ancestors is by their IDs. An encrypted image is among them, by its build's prefix.
 	Ancestors map[string]ancestor
 }
 
@@ -127,6 +128,21 @@ func (c *Cluster) Issue(actor string) Wrapped {
 	return Wrapped{}
 }
 
+// IssueOn is [Cluster.Issue] for an actor on the image whose build has that prefix. Its ring opens the image, unless that has no keys.
+func (c *Cluster) IssueOn(actor, prefix string, image Wrapped) (Wrapped, error) {
+	if image == (Wrapped{}) {
+		return c.Issue(actor), nil
+	}
+	from, err := c.unwrap(prefix, image)
+	k := c.inUse.Load()
+	if err != nil || k == nil {
+		return Wrapped{}, cmp.Or(err, errNoneInUse)
+	}
+	description, _ := splitName(prefix + format.DescriptionName)
+	whole := ancestor{Secret: from.Own, Shared: map[string]span{prefix: {Last: 1<<treeHeight - 1}, description: {}}}
+	return k.wrap(actor, secrets{Own: newSecret(), Ancestors: map[string]ancestor{prefix: whole}}), nil
+}
+
 var errNoneInUse = errors.New("none of the cluster's keys is in use")
 
 // Fork is [Cluster.Issue] for a fork. Its ring also opens those of the objects that its parent's does, and none that was begun after them.
@@ -140,6 +156,11 @@ func (c *Cluster) Fork(actor, parent string, parents Wrapped, objects []string) 
 		return Wrapped{}, cmp.Or(err, errNoneInUse)
 	}
 	s := secrets{Own: newSecret(), Ancestors: map[string]ancestor{}}
+	for owner, image := range from.Ancestors {
+		if strings.HasPrefix(owner, format.BuildsPrefix) {
+			s.Ancestors[owner] = image
+		}
+	}
 	for _, object := range objects {
 		owner, _ := format.HeadOf(object)
 		series, number := splitName(object)

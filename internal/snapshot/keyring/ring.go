@@ -11,7 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-// A Ring opens all objects of one actor and, if that is a fork, those of its ancestors that it began with.
+// A Ring opens all objects of one actor and, if that is a fork, those of its ancestors that it began with. It opens the actor's image too.
 // Nil opens nothing. Goroutines may share it.
 type Ring struct {
 	keys    ringKeys
@@ -92,7 +92,7 @@ func (r *Ring) String() string { return "ring " + r.Fingerprint() }
 func (r *Ring) Cipher(object string) (*Cipher, error) {
 	if r != nil {
 		series, number := splitName(object)
-		if owner, _ := format.HeadOf(object); owner == r.keys.Actor {
+		if format.KeyOwnerOf(object) == r.keys.Actor {
 			return r.Own(object), nil
 		}
 		for _, n := range r.keys.Inherited[series] {

@@ -25,12 +25,12 @@ const (
 
 // PutSeed stores the archive that fills an actor's /app at its first start.
 func (ps *Store) PutSeed(ctx context.Context, id string, archive io.Reader) error {
-	return ps.putFile(ctx, format.SeedPrefix(id), archive)
+	return ps.PutFile(ctx, format.SeedPrefix(id), archive)
 }
 
 // GetSeed writes an actor's archive to w. It is collected after the first commit.
 func (ps *Store) GetSeed(ctx context.Context, id string, w io.Writer) error {
-	return ps.getFile(ctx, format.SeedPrefix(id), w)
+	return ps.GetFile(ctx, format.SeedPrefix(id), w)
 }
 
 // eachPart passes on the parts of a file, of which only the last is short.
@@ -47,7 +47,8 @@ func eachPart(ctx context.Context, content io.Reader, use func(part []byte) erro
 	return ctx.Err()
 }
 
-func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader) error {
+// PutFile stores a file under the keys with a prefix.
+func (ps *Store) PutFile(ctx context.Context, prefix string, content io.Reader) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
 	var count uint64
@@ -63,7 +64,8 @@ func (ps *Store) putFile(ctx context.Context, prefix string, content io.Reader) 
 	return ps.PutSealed(ctx, prefix+format.CountName, count)
 }
 
-func (ps *Store) getFile(ctx context.Context, prefix string, w io.Writer) error {
+// GetFile writes such a file to w.
+func (ps *Store) GetFile(ctx context.Context, prefix string, w io.Writer) error {
 	count, err := ps.partCount(ctx, prefix)
 	for first := uint64(0); first < count && err == nil; first += parallelParts {
 		parts := make([][]byte, min(parallelParts, count-first))

@@ -152,7 +152,7 @@ func (ps *Store) FindHostFile(ctx context.Context, hash string) error {
 
 // GetHostFile writes the host file with that hash to w.
 func (ps *Store) GetHostFile(ctx context.Context, hash string, w io.Writer) error {
-	return ps.getFile(ctx, format.HostFilePrefix(hash), w)
+	return ps.GetFile(ctx, format.HostFilePrefix(hash), w)
 }
 
 // stateMagic begins the binary form of a SHA-256 under way. Its state, its unfinished block and its length follow.

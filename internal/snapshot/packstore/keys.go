@@ -17,6 +17,14 @@ func (ps *Store) WithKeys(source keyring.Source) *Store {
 // Keys returns what [Store.WithKeys] was given, or a source that has none.
 func (ps *Store) Keys() keyring.Source { return ps.keys }
 
+// Cluster returns the keys of a controller's store. Any other has none.
+func (ps *Store) Cluster() *keyring.Cluster {
+	if c, ok := ps.keys.(*keyring.Cluster); ok {
+		return c
+	}
+	return &keyring.Cluster{}
+}
+
 // WithRing returns a store for the objects of one actor, which is not encrypted if ring is nil.
 // Without its ring a store still reads manifests, and copies and verifies packs.
 func (ps *Store) WithRing(ring *keyring.Ring) *Store {
@@ -53,9 +61,9 @@ func (d *decrypter) open(dst []byte, ref format.Ref, stored []byte) (content []b
 // encryptedMark begins an encrypted record that is an object of its own. No zstd frame begins so.
 const encryptedMark = byte(format.ObjectKey)
 
-// encryptObject encrypts such a record if it is an actor's. Host files and images are shared.
+// encryptObject encrypts such a record if it has an owner with keys. Host files are shared.
 func (ps *Store) encryptObject(key string, record []byte) []byte {
-	if actor, _ := format.HeadOf(key); actor == "" || ps.ring == nil {
+	if format.KeyOwnerOf(key) == "" || ps.ring == nil {
 		return record
 	}
 	return ps.ring.Own(key).Encrypt([]byte{encryptedMark}, record)

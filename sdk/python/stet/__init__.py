@@ -22,6 +22,7 @@ from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, SandboxState
 from .pty import Pty, PtySize
 from .records import FeedRecord, read_feed
 from .sandbox import Sandbox
+from .templates import Template, TemplateInfo
 from .watch import FilesystemEvent, FilesystemEventType, WatchHandle
 
 __all__ = [
@@ -53,6 +54,8 @@ __all__ = [
     "SandboxPaginator",
     "SandboxQuery",
     "SandboxState",
+    "Template",
+    "TemplateInfo",
     "TimeoutException",
     "UnsentException",
     "WatchHandle",

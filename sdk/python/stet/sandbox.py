@@ -79,7 +79,7 @@ class Sandbox:
         durable: bool = True,
         connection: Connection | None = None,
     ) -> Sandbox:
-        """Starts a sandbox on an OCI image or, with no template, on the host's system directories.
+        """Starts a sandbox on a built template or an OCI image or, with neither, on the host's system directories.
 
         It lives until it is killed, `cmd` ends or `timeout` seconds have passed. After `idle_after` idle seconds it sleeps until its next use.
         With `durable_connections`, all that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection.

@@ -20,3 +20,5 @@ export { Pty } from "./pty.js";
 export type { PtyOutput } from "./pty.js";
 export { Sandbox } from "./sandbox.js";
 export type { ConnectOptions, CopyOptions, ListOptions, SandboxInfo, SandboxOptions, UpdateOptions } from "./sandbox.js";
+export { Template } from "./templates.js";
+export type { BuildOptions, TemplateInfo, TemplateOptions } from "./templates.js";

@@ -175,7 +175,7 @@ export class Sandbox {
 
   /** Starts a sandbox on the host's system directories. */
   static create(options?: SandboxOptions): Promise<Sandbox>;
-  /** Starts a sandbox on an OCI image. */
+  /** Starts a sandbox on a built template, or an OCI image. */
   static create(template: string, options?: SandboxOptions): Promise<Sandbox>;
   static async create(first?: string | SandboxOptions, second?: SandboxOptions): Promise<Sandbox> {
     if (typeof first !== "string" && first && second) refuse("create takes a template and options, or only options");

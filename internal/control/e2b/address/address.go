@@ -28,6 +28,8 @@ const (
 	EnvdPort = 49983
 	// SandboxHeader names the sandbox in those calls.
 	SandboxHeader = "E2b-Sandbox-Id"
+	// HostHeader has the host name under which a gateway has received a call.
+	HostHeader = "Stet-Host"
 	// SandboxPrefix begins the name of each actor that is such a sandbox. [NameDigits] letters and digits follow.
 	SandboxPrefix = "sbx"
 	// NameDigits leaves room for a secret in the 63 characters of a host name's label.

@@ -17,6 +17,9 @@ import (
 // Path stands for the program in a command. No file can have it.
 const Path = "/proc/stet/files"
 
+// LayerKind is the kind of operation that package layer makes, later, as it needs what this one must not import.
+const LayerKind = "layer"
+
 // Name is that of its process.
 const Name = "stet-files"
 
@@ -40,6 +43,9 @@ func init() {
 		return
 	}
 	_ = setName(Name) // It is only for show.
+	if len(os.Args) > 2 && os.Args[2] == LayerKind {
+		return
+	}
 	var err error = syscall.EINVAL
 	if args := os.Args[2:]; len(args) == 3 {
 		err = run(args[0], args[1], args[2])

@@ -1,0 +1,98 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+// A buildHost is the [build.Host] of a term.
+type buildHost struct {
+	images *imageService
+	room   roomKeeper
+}
+
+func (h buildHost) Room(ctx context.Context) (int64, error) {
+	if err := h.room.checkStoreRoom(ctx); err != nil {
+		return 0, err
+	}
+	return h.images.quotas.roomOf(ctx, caller.Tenant(ctx))
+}
+
+func (h buildHost) Config(ctx context.Context, id string) (spec.ImageConfig, error) {
+	m, err := h.images.open(ctx, id)
+	return m.Config, err
+}
+
+func (h buildHost) Import(ctx context.Context, source string, config spec.ImageConfig, root func(io.Writer) error) (*v1.Image, error) {
+	worker, build, err := h.images.importer(ctx, rand.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	keys, ring, err := h.images.repo.Images.NewKeys(build)
+	if err != nil {
+		return nil, err
+	}
+	ringText := []byte("-")
+	if ring != nil {
+		ringText, _ = ring.MarshalText() // It never fails.
+	}
+	configText, _ := json.Marshal(config) // It holds only text.
+	sending, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream := worker.ImportImage(sending)
+	for name, value := range map[string]string{wire.Tenant: caller.Tenant(ctx), wire.Build: build, wire.TemplateRing: string(ringText)} {
+		stream.RequestHeader().Set(name, value)
+	}
+	_ = stream.Send(&v1.ImportImageRequest{Source: source, TemplateConfig: configText}) // If it fails, so does the next.
+	if err := rpc.SendChunks(root, func(p []byte) error { return stream.Send(&v1.ImportImageRequest{Data: p}) }); err != nil {
+		cancel() // A part of an archive can look like a whole one.
+		_, _ = stream.CloseAndReceive()
+		return nil, err
+	}
+	res, err := stream.CloseAndReceive()
+	if res, err = h.images.imported(ctx, build, keys, res, err); err != nil {
+		return nil, err
+	}
+	return res.Msg, nil
+}
+
+// useTemplate has a request that names a template name its image, and take its limits.
+// As with Docker's own tags, a template comes before a registry's image of that name.
+func (svc createService) useTemplate(ctx context.Context, s *v1.Spec) error {
+	if s.Image != "" && s.Template != "" {
+		return rpc.Errorf(connect.CodeInvalidArgument, "both an image and a template are named: leave one out")
+	} else if _, _, err := spec.ParseTemplate(s.Image); err != nil && s.Template == "" {
+		return nil //nolint:nilerr // It names an image, or nothing.
+	}
+	t, err := svc.images.templates.Resolve(ctx, s.Image+s.Template)
+	if connect.CodeOf(err) == connect.CodeNotFound && s.Image != "" {
+		return nil
+	}
+	s.Image, s.MemoryBytes, s.Cpus = t.GetImage(), cmp.Or(s.MemoryBytes, t.GetMemoryBytes()), cmp.Or(s.Cpus, t.GetCpus())
+	return err
+}
+
+// startTemplate returns once a new actor is ready, if its image is a template that says when. It removes one that does not get so.
+func (svc createService) startTemplate(ctx context.Context, a *v1.Actor, config spec.ImageConfig) error {
+	if len(config.Start)+len(config.Ready) == 0 {
+		return nil
+	}
+	// Like a start, this does not end with its caller.
+	lasting := caller.With(svc.term.Context(), caller.Of(ctx))
+	err := svc.images.templates.Start(lasting, spec.Bare(a.Name), config)
+	if err != nil && lasting.Err() == nil {
+		return svc.undo(lasting, a.Id, err)
+	}
+	return err
+}
