@@ -24,7 +24,10 @@ func (p Plan) bandwidth() int {
 	if slices.Contains(p.Stories, "hot-crowd") {
 		return crowd * hotBandwidth
 	}
-	if p.Bursty || slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
+	if p.Bursty { // Those are smaller.
+		return hotBandwidth / 2
+	}
+	if slices.ContainsFunc(p.Stories, func(name string) bool { return strings.HasPrefix(name, "hot-") }) {
 		return hotBandwidth
 	}
 	return 0

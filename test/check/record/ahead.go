@@ -8,8 +8,8 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-// young is the greatest age of a follower's cut that a story waits for.
-const young = 5 * time.Second
+// A story waits for a follower's cut that is at most young, and at least lead ahead of the store's.
+const young, lead = 5 * time.Second, 2 * time.Second
 
 // Ahead waits until the follower of a hot or bursty actor has a young cut that the store lacks. It looks at the nth actor first,
 // and returns the number of the one that it has found, with what inspect says of it.
@@ -17,7 +17,7 @@ func (r *Recorder) Ahead(ctx context.Context, n int) (found int, v *v1.Actor, _ 
 	err := r.Await(ctx, func() []string {
 		for found = n; found < n+len(r.actors); found++ {
 			if a := r.actor(found); a.Bursty || a.Kind == history.Hot {
-				if v = r.inspectAhead(ctx, a.name, young); v != nil {
+				if v = r.inspectAhead(ctx, a.name, young); v != nil && v.CheckpointAge.AsDuration() > v.FollowerAge.AsDuration()+lead {
 					return nil
 				}
 			}

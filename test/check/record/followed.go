@@ -53,7 +53,7 @@ func (r *Recorder) SaveFollowed(ctx context.Context, wipe func()) {
 		if !e.writeUnsaved("echo 9 >unsaved") || errOf(r.ahead(ctx, e.name, r.Now())) != nil {
 			return
 		}
-		holder, saved := e.name, false
+		holder, saved, suspended := e.name, false, false
 		switch rand.N(3) {
 		case 0:
 			holder += "-copy"
@@ -61,6 +61,7 @@ func (r *Recorder) SaveFollowed(ctx context.Context, wipe func()) {
 			saved = e.try("fork", func(ctx context.Context) error { return errOf(r.api.Fork(ctx, e.name, holder, 0)) })
 		case 1:
 			saved = e.try("suspend", func(ctx context.Context) error { return errOf(r.api.Suspend(ctx, e.name)) })
+			suspended = true
 		default:
 			if saved = e.writeUnsaved("(sleep 0.2; touch finish) >/dev/null 2>&1 &"); saved {
 				e.exits()
@@ -70,8 +71,11 @@ func (r *Recorder) SaveFollowed(ctx context.Context, wipe func()) {
 			return
 		}
 		wipe()
+		if suspended {
+			e.must("resume", func(ctx context.Context) error { return errOf(r.api.Resume(ctx, e.name)) })
+		}
 		var got int
-		if e.readJSON(holder, "unsaved", &got); got != 9 {
+		if e.readJSON(holder, "unsaved", &got); got != 9 && !e.stuck {
 			e.wrong("it was saved with a file that now holds %d", got)
 		}
 		e.fsck(holder)
