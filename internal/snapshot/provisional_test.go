@@ -578,3 +578,19 @@ func TestADeadWorkersSwapCannotLandUnderItsSuccessorsUpload(t *testing.T) {
 	must(t, err)
 	headHolds(t, p.all, "a", p.now)
 }
+
+func TestAnInstanceThatHasNotCommittedYetHasItsCutAdopted(t *testing.T) {
+	p := newPair(t)
+	h, err := p.all.Heads.Claim(bg, p.Head(), heads.Owner{Node: "n3", Lease: "l3"}, false)
+	must(t, err)
+	p.Writer, _, err = p.all.NewWriter(bg, h)
+	if must(t, errors.Join(err, p.UseSpool(bg, packstore.NewSpool(p.spoolDir)))); !p.MaySpool() {
+		t.Fatal("it may not spool")
+	}
+	p.streamOne()
+	must(t, p.restart(p.all))
+	p.write("m", 5, 10, 5)
+	p.deliver(p.spoolCut())
+	p.takeOver()
+	headHolds(t, p.all, "a", p.now)
+}

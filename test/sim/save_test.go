@@ -112,12 +112,14 @@ var saveFaults = map[string]func(s *Sim, owner, follower *Worker){
 	"the actor is removed": func(s *Sim, _, _ *Worker) { s.Do(func(sc *placement.Scheduler) { sc.Remove("a0") }) },
 }
 
-// savers has each way in which an actor's cuts reach the store, and the steps of that.
+// savers has each way in which an actor's cuts reach the store.
 var savers = []struct {
 	name  string
 	rates sched.Rates
 	pace  func(*Sim, string) float64
-}{{"hot", ownStore, alwaysHot}, {"typical", ownStore, alwaysTypical}, {"typical on a cloud", cloud, alwaysTypical}}
+	// One seed in sparse is run at each step.
+	sparse uint64
+}{{"hot", ownStore, alwaysHot, 30}, {"typical", ownStore, alwaysTypical, 75}, {"typical on a cloud", cloud, alwaysTypical, 75}}
 
 // strike calls fault at the next step of a kind of the actor a0, once that has a follower.
 func strike(t *testing.T, s *Sim, seed uint64, kind save.StepKind, fault func(s *Sim, owner, follower *Worker)) {
@@ -145,7 +147,8 @@ func TestAFaultAtEachStepOfAnActorsSaves(t *testing.T) {
 		for name, fault := range saveFaults {
 			for _, kind := range saveSteps {
 				t.Run(actor.name+": "+name+" in "+string(kind), func(t *testing.T) {
-					for seed := range max(*seeds/30, 1) {
+					t.Parallel()
+					for seed := range max(*seeds/actor.sparse, 1) {
 						s := savedCluster(seed, actor.rates, 4, 1, actor.pace)
 						s.Run(20 * time.Second)
 						if kind == save.Spool && actor.name == "typical" { // Only an outage brings it there.

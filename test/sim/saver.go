@@ -221,7 +221,7 @@ func (sv *saver) Backlog() (snapshot.Stats, bool) {
 }
 
 func (sv *saver) MaySpool() bool {
-	return sv.in.follower != nil && sv.head.Latest().Cut.Epoch == sv.in.epoch
+	return sv.in.follower != nil && sv.head.Generation > 0
 }
 
 func (sv *saver) Deserted() bool       { return sv.in.follower == nil && sv.in.cutHolder != "" }

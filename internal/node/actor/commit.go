@@ -134,7 +134,6 @@ func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 	}
 	upload, sequence := s.Upload, s.Upload.Kept().Cut.Sequence
 	in.spool.inherited.Store(false)
-	in.spool.withheld.Store(false)
 	in.watermark.commit(saved)
 	in.updateStatus(func(status *Status) {
 		in.spool.failure = ""

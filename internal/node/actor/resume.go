@@ -52,6 +52,7 @@ func (in *saver) resumeWithoutStore() {
 	for _, hash := range hashes {
 		in.savedFiles.Store(hash, true)
 	}
+	in.spool.inherited.Store(true)
 	in.saveWith(writer)
 }
 
@@ -66,10 +67,8 @@ func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
 			spool.Clear()
 		}
 	}
-	// A new worker's first cut of each actor holds all of its memory. Through the spool, a whole worker's would be sent twice.
 	backlog, _ := writer.Backlog()
 	in.spool.inherited.Store(backlog.StoredBytes >= largeBacklog)
-	in.spool.withheld.Store(in.recalled > 0 && backlog.StoredBytes < largeBacklog)
 	return err
 }
 

@@ -99,10 +99,10 @@ func (in *saver) initSaving() {
 	in.mail.arrived, in.asked, in.spool.followed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	in.feed = ship.NewFeed(in.ID(), feedSource{in})
 	in.client = sync.OnceValue(func() *sched.Client {
-		_, ahead := in.writer.Load().Backlog()
+		ahead := in.spool.inherited.Load()
 		client := in.host.scheduler.Join(sched.Terms{
 			Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(),
-			Unsaved: in.unsaved(), Followed: in.maySpool(), Ahead: ahead,
+			Unsaved: in.unsaved(), Followed: in.maySpool(), Ahead: ahead, Whole: in.recalled > 0 && !ahead,
 		}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		in.joined.Store(true)

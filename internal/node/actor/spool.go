@@ -38,8 +38,8 @@ type spool struct {
 	needed  atomic.Int64
 	// followed is signalled when the instance is given a follower.
 	followed chan struct{}
-	// Until a new worker's first commit, inherited has cuts spooled before the follower is known, and withheld has none spooled unless one fails.
-	inherited, withheld atomic.Bool
+	// inherited says that a new worker's first cuts are spooled, even before the follower is known. That lasts until a commit.
+	inherited atomic.Bool
 	// savingFiles says that the host files of a provisional cut are being stored.
 	savingFiles atomic.Bool
 	// storedFiles is what storedFilesFile has. Only the instance's goroutine uses it.
@@ -87,8 +87,7 @@ func (s feedSource) UnsavedHostFiles(files []fileref.HostFile) map[string]int64 
 // maySpool needs a volume that can make up for the loss of the spool.
 func (in *saver) maySpool() bool {
 	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.ledger.MaySpool(in.spool.needed.Load())
-	followed := (in.feed.Followed() || in.spool.inherited.Load()) && !in.spool.withheld.Load()
-	return followed && fits && writer != nil && writer.MaySpool() && in.volume.ResavesAll()
+	return (in.feed.Followed() || in.spool.inherited.Load()) && fits && writer != nil && writer.MaySpool() && in.volume.ResavesAll()
 }
 
 func hasRested(since *time.Time) bool { return since == nil || time.Since(*since) > spoolRest }

@@ -27,6 +27,8 @@ const (
 	Patience = 1500 * time.Millisecond
 	// mostLent bounds the bytes that the commit of such a cut is expected to store. A larger one reaches the follower first.
 	mostLent = 16 << 20
+	// A cut that is lent in spite of that has the time which its bytes take at leastRate a second.
+	leastRate = 50e6
 )
 
 // The cutLane takes one job at a time.
@@ -69,19 +71,24 @@ func (m *Machine) place(r Result) {
 		m.settle(Outcome{Err: r.Mistrial})
 	case m.commit.state != None:
 		m.settle(Outcome{Err: errCommitWaits})
-	case spoolable && r.Size+backlog.StoredBytes > mostLent:
+	case !spoolable:
+		m.lend(0)
+	case c.job.whole:
+		m.lend(Patience + time.Duration(float64(r.Size+backlog.StoredBytes)/leastRate*float64(time.Second)))
+	case r.Size+backlog.StoredBytes > mostLent:
 		m.spool(true)
 	default:
-		m.lend(spoolable)
+		m.lend(Patience)
 	}
 }
 
-func (m *Machine) lend(spoolable bool) {
+// lend gives the cut to the commit lane. It goes to the spool after all once patience is over, unless that is 0.
+func (m *Machine) lend(patience time.Duration) {
 	c := &m.cut
 	c.state, c.overdue = Lent, time.Time{}
 	c.job.lent++
-	if spoolable {
-		c.overdue = m.now.Add(Patience)
+	if patience > 0 {
+		c.overdue = m.now.Add(patience)
 	}
 	m.beginCommit(c.job, c.cut)
 }
@@ -105,7 +112,7 @@ func (m *Machine) spool(commits bool) {
 			m.noteSpooled(r, commits)
 		case commits && m.stopped == nil:
 			c.job.lendsOnly = true
-			m.lend(false)
+			m.lend(0)
 		default:
 			m.settle(Outcome{Err: r.Err})
 		}

@@ -17,7 +17,7 @@
 //
 //   - One upload or commit is under way at most.
 //   - A cut's changes are forgotten only once it is spooled or committed.
-//   - While cuts can be spooled, the store holds up no further one for longer than [Patience].
+//   - While cuts can be spooled, the store holds up no further one for longer than [Patience], except with a new worker's first cut.
 //   - Only the commit of a cut that was captured after a request answers that request.
 //   - A cut whose restore could not be tried is committed only if the host is about to be lost.
 //   - From the start of a departure until its end, only the departure's jobs are taken.

@@ -24,7 +24,7 @@ func (m *Machine) takeGrant() {
 	}
 	label, requests := m.takeRequests()
 	if len(requests) == 0 {
-		m.examine(Step{Job: &Job{Purpose: Routine}, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
+		m.examine(Step{Job: &Job{Purpose: Routine, whole: grant.Whole}, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
 		return
 	}
 	m.charged = charged

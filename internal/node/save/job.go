@@ -42,6 +42,8 @@ type Job struct {
 	// lent counts its cuts that have been, and lendsOnly keeps further ones from the spool.
 	lent      int
 	lendsOnly bool
+	// whole has its cut lent at any size.
+	whole bool
 }
 
 func (j *Job) tell(o Outcome) {

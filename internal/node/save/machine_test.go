@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -267,4 +268,15 @@ func TestAStoppedMachineEndsWhatHasBegun(t *testing.T) {
 	if !r.Over() {
 		t.Error("it is not over after its swap")
 	}
+}
+
+func TestANewWorkersFirstCutIsLentAtAnySizeButNotForEver(t *testing.T) {
+	r := newRig(t)
+	r.size, r.slow = 10*leastRate, true
+	r.Granted(sched.Job{Whole: true})
+	r.expect("examine capture upload swap")
+	r.now = r.now.Add(10 * time.Second)
+	r.expect("")
+	r.now = r.now.Add(Patience)
+	r.expect("spool settle")
 }

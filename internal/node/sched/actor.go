@@ -14,6 +14,9 @@ type Terms struct {
 	Unsaved time.Duration
 	// Followed is as in [Plan.Followed]. Ahead says that an earlier worker has left it cuts that the store lacks.
 	Followed, Ahead bool
+	// Whole says that its first cut holds all of its memory, as each does after a restart of the worker.
+	// Through the spool, all of those would be sent twice. So they wait for their turn at the store, unless that fails one.
+	Whole bool
 }
 
 // A Kind is a sort of job.
@@ -37,6 +40,8 @@ type Job struct {
 	Limit uint64
 	// Provisional says that no commit follows a cut at once.
 	Provisional bool
+	// Whole says that it is the one of [Terms.Whole].
+	Whole bool
 }
 
 // An Outcome is how a cut ended. The zero value is one that was called off.

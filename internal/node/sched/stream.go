@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file spaces the cuts and the commits of an actor that has a follower. Those are two rates.
 // A cut is taken when it is due. It is committed at once if a commit is due, paid for and can begin, and otherwise goes to the follower.
@@ -10,6 +13,8 @@ import "time"
 type stream struct {
 	// followed says that its cuts can go to a follower, and ahead that the store lacks its newest.
 	followed, ahead bool
+	// withheld says that its next cut is that of [Terms.Whole], and waits for the store.
+	withheld bool
 	// provisional says that no commit follows the present cut at once.
 	provisional bool
 	// The next cut may go to the follower from streamAt on, and is sure to if spools is set. No routine commit begins before commitFrom.
@@ -113,7 +118,12 @@ func (a *Actor) lag(o Outcome) {
 }
 
 // streams reports whether the actor takes cuts that are not committed at once.
-func (a *Actor) streams() bool { return a.followed && a.Interval > 0 }
+func (a *Actor) streams() bool { return a.followed && a.Interval > 0 && !a.withheld }
+
+// failsWhole reports whether the store has failed to take the cut of any [Terms.Whole].
+func (p *Plan) failsWhole() bool {
+	return slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.Whole && a.first && a.ahead })
+}
 
 // followerPeriod returns the time between the provisional cuts of each hot actor.
 func (p *Plan) followerPeriod() time.Duration {

@@ -355,3 +355,28 @@ func TestASlowStoreAgesOnlyTheCommitsOfAFollowedActor(t *testing.T) {
 		t.Errorf("it was %v old, after %d commits", s.worst, len(s.ages))
 	}
 }
+
+func TestANewWorkersFirstCutsGoToFollowersOnlyOnceTheStoreHasFailedOne(t *testing.T) {
+	now := time.Unix(1000, 0)
+	p, terms := NewPlan(now, reference(budgetRate)), Terms{Interval: 5 * time.Second, Sooner: true, Followed: true, Whole: true}
+	a, b := p.Join(now, terms), p.Join(now, terms)
+	a.size, b.size, b.probe = 1e9, 1e9, now.Add(time.Hour)
+	step := func(want ...Job) {
+		t.Helper()
+		now = now.Add(time.Second)
+		if jobs, _ := p.Step(now, Uplink{Window: narrowest}); !slices.Equal(jobs, want) {
+			t.Fatalf("the jobs are %+v, want %+v", jobs, want)
+		}
+	}
+	step(Job{Actor: a, Whole: true})
+	p.Begin(a, 0)
+	p.Captured(now, a, a.size)
+	for range 10 {
+		step()
+	}
+	p.End(now, a, Outcome{Provisional: true, Committing: true, Ahead: true})
+	p.Delivering(now, a)
+	if jobs, _ := p.Step(now, Uplink{Full: true}); !slices.Equal(jobs, []Job{{Actor: b, Provisional: true}}) {
+		t.Errorf("the jobs are %+v", jobs)
+	}
+}

@@ -17,6 +17,9 @@ import (
 // except for mostUnawaited bytes at a time, so that a slow follower delays no small commit.
 const copyPatience, mostUnawaited = time.Second, 8 << 20
 
+// heldFor is how long a follower is trusted to keep a cut. It drops all of them unannounced if it restarts, or runs short of room.
+const heldFor = 3 * time.Second
+
 // A Source has what one instance's deliveries send. Goroutines may share it.
 type Source interface {
 	// OpenSpooled opens a pack of the spool, and returns its size.
@@ -53,6 +56,8 @@ type Feed struct {
 	progress Progress
 	// held is the sequence of the cut at progress.At, and committed that of the last commit.
 	held, committed uint64
+	// confirmed is when the follower has taken that cut.
+	confirmed time.Time
 }
 
 // NewFeed returns a feed without a follower. id is the actor's, for logs.
@@ -117,10 +122,11 @@ func (f *Feed) Committed(sequence uint64, ahead bool) {
 func (f *Feed) StillHolds(sequence uint64, at time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.held == sequence && at.After(f.progress.At) {
+	holds := f.held == sequence && at.Sub(f.confirmed) < heldFor
+	if holds && at.After(f.progress.At) {
 		f.progress.At = at
 	}
-	return f.held == sequence
+	return holds
 }
 
 // noteTaken records that a follower has the whole cut with that sequence and instant.
@@ -132,7 +138,7 @@ func (f *Feed) noteTaken(by Follower, sequence uint64, at time.Time) {
 	}
 	f.progress.Holder = by.address
 	if by == f.follower && sequence > f.held {
-		f.progress.At, f.held = at, sequence
+		f.progress.At, f.held, f.confirmed = at, sequence, time.Now()
 	}
 }
 
