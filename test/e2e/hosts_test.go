@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
@@ -116,5 +121,47 @@ time.sleep(1e6)`
 	c.Run("rm", "allowed")
 	if _, last := feedOf(t, c, "", "allowed"); min(last.SentBytes, last.ReceivedBytes) < 100_000 || max(last.SentBytes, last.ReceivedBytes) > 150_000 {
 		t.Errorf("100 kB each way count as %v", last)
+	}
+}
+
+func TestAnAllowedNameOpensNoOtherSiteAtItsAddress(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	var strangers atomic.Int32
+	for port, wrap := range map[string]func(net.Listener) net.Listener{
+		":80":  func(l net.Listener) net.Listener { return l },
+		":443": func(l net.Listener) net.Listener { return tls.NewListener(l, anyTLS()) },
+	} {
+		server := &http.Server{ReadHeaderTimeout: localtest.Patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if fmt.Fprint(w, r.Host); r.Host != "api.example" {
+				strangers.Add(1)
+			}
+		})}
+		go server.Serve(wrap(networktest.Listen(t, c.World.Outside, port))) //nolint:errcheck // It ends with the test.
+		defer server.Close()
+	}
+	c.Run("run", "--name=a", "--outbound=api.example", "--", "sleep", "infinity")
+	fetch := func(url string, flags ...string) (string, error) {
+		return c.Try(append([]string{"exec", "a", "--", "curl", "-sSk", "--connect-to", "::api.example:", url}, flags...)...)
+	}
+	for _, scheme := range []string{"http://", "https://"} {
+		if got, err := fetch(scheme + "api.example"); got != "api.example" {
+			t.Errorf("%s of the allowed site gives %q: %v", scheme, got, err)
+		}
+		if got, err := fetch(scheme + "other.example"); err == nil {
+			t.Errorf("%s of another site gives %q", scheme, got)
+		}
+	}
+	if _, err := fetch("http://api.example:81"); err == nil || !strings.Contains(err.Error(), "(7)") {
+		t.Errorf("a closed port gives %v, and no refusal", err)
+	}
+	c.Run("fault", "kill", "egress-1")
+	if _, err := fetch("http://other.example", "--connect-timeout", "2"); err == nil || strangers.Load() > 0 {
+		t.Errorf("other sites have had %d requests, and without an egress node one gives %v", strangers.Load(), err)
+	}
+	c.Run("fault", "start", "egress-1")
+	c.Run("update", "a", "--outbound=api.example,"+networktest.Public.String())
+	if got, err := fetch("https://other.example"); got != "other.example" {
+		t.Errorf("another site within an allowed range gives %q: %v", got, err)
 	}
 }

@@ -108,8 +108,8 @@ const MovedHeader = "Stet-Moved"
 // Protocol is the token of the upgrade to raw TCP.
 const Protocol = "stet-tcp"
 
-// TenantHeader carries an Instance's Tenant.
-const TenantHeader = "Stet-Tenant"
+// TenantHeader carries an Instance's Tenant, and SiteHeader each of the sites of a Connect.
+const TenantHeader, SiteHeader = "Stet-Tenant", "Stet-Site"
 
 // Switching is the reply that agrees to the upgrade.
 const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
@@ -229,12 +229,13 @@ func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stre
 }
 
 // Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.
-func (in Instance) Connect(ctx context.Context, config *tls.Config, stream string, to netip.AddrPort, heirless bool) (Conn, error) {
+// Sites, if there are any, are the only hosts that the connection may ask for, as outbound rules write them.
+func (in Instance) Connect(ctx context.Context, config *tls.Config, stream string, to netip.AddrPort, heirless bool, sites ...string) (Conn, error) {
 	name := to.String()
 	if heirless {
 		name += "?" + Heirless
 	}
-	return in.upgrade(ctx, config, "connect", name, http.Header{StreamHeader: {stream}}, egressReach)
+	return in.upgrade(ctx, config, "connect", name, http.Header{StreamHeader: {stream}, SiteHeader: sites}, egressReach)
 }
 
 // dialTimeout bounds the wait for a node itself, as against its answer.

@@ -138,6 +138,28 @@ func (g *Guard) resolve(query *dns.Msg, ask func(*dns.Msg) *dns.Msg) *dns.Msg {
 	return reply
 }
 
+// sitesAt returns nil unless only a name can have opened an address. It then returns the rules' hosts, and the names that those have led to.
+func (g *Guard) sitesAt(addr netip.Addr) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.rules.ByName() || covers(g.rules.Allow, addr) {
+		return nil
+	}
+	sites, giving := slices.Clone(g.rules.Hosts), map[string]bool{}
+	for _, l := range g.lookups {
+		giving[l.name] = giving[l.name] || l.addr == addr && g.rules.Names(l.name)
+	}
+	for _, l := range g.lookups {
+		if l.target != "" && giving[l.name] && len(sites) < len(g.rules.Hosts)+maxTargets && !strings.ContainsAny(l.target, `*\`) {
+			sites = append(sites, l.target)
+		}
+	}
+	return sites
+}
+
+// maxTargets bounds the names that sitesAt adds to the rules' own.
+const maxTargets = 64
+
 func plainName(name string) string { return strings.TrimSuffix(dns.CanonicalName(name), ".") }
 
 // onlyQuestion leaves out the records and options of a query, which could carry other names.

@@ -85,13 +85,15 @@ func namedSet(slot int) *nftables.Set {
 	return &nftables.Set{Table: linkTable(slot), Name: "named", KeyType: nftables.TypeIPAddr}
 }
 
-func (n *Node) relaysOnly(id string) bool {
+// relaysOnly reports whether an actor may connect to an address only through an egress node.
+func (n *Node) relaysOnly(id string, to netip.Addr) bool {
 	n.mu.Lock()
 	slot := n.links[id]
 	n.mu.Unlock()
 	n.restricting.Lock()
 	defer n.restricting.Unlock()
-	return n.restricted[slot].relayed
+	r := n.restricted[slot]
+	return r.relayed || r.checksSites() && !covers(r.allow, to)
 }
 
 // A restriction is what the actor behind a link may reach.
@@ -103,6 +105,9 @@ type restriction struct {
 	// relayed is as in [Link.Guard], and intercepted says that the worker is asked about each connection.
 	relayed, intercepted bool
 }
+
+// checksSites reports whether connections to the named addresses must pass an egress node, which reads what site they ask for.
+func (r restriction) checksSites() bool { return r.intercepted && len(r.named) > 0 }
 
 // install replaces a slot's table in the calling thread's namespace at once.
 func (n *Node) install(slot int, r restriction) error {
@@ -135,12 +140,17 @@ func (n *Node) install(slot int, r restriction) error {
 		}
 		rule(outbound, matchProto(unix.IPPROTO_TCP), matchTransport(2, 0, 53), checked, rejectTCP)
 		rule(outbound, matchProto(unix.IPPROTO_UDP), matchTransport(2, 0, 53), checked, rejectOther)
+		if r.checksSites() { // QUIC would name its site unread. Its clients fall back on TCP.
+			rule(outbound, matchProto(unix.IPPROTO_UDP), matchTransport(2, binary.BigEndian.AppendUint16(nil, 443)...), checked, rejectOther)
+		}
 		rule(outbound, matchDestinations(set), exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: allowed.Name}})
 	}
 	rule(outbound, matchProto(unix.IPPROTO_TCP), checked, rejectTCP)
 	rule(outbound, checked, rejectOther)
 	if r.relayed {
 		refuseForwarding(conn, t, fromLink, slotAddr(slot), r.intercepted)
+	} else if r.checksSites() {
+		refusePassing(conn, t, slotAddr(slot), r.allow)
 	}
 	return n.commit(conn, t)
 }
@@ -162,8 +172,17 @@ func refuseForwarding(conn *nftables.Conn, t *nftables.Table, fromLink exprs, so
 	rule(fromLink, rejectOther)
 	// A first packet gets this far only if the next worker intercepts none.
 	addChain(conn, t, "leaving", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource+1)(fromLink, exprs{&expr.Verdict{Kind: expr.VerdictDrop}})
-	addChain(conn, t, "passed", nftables.ChainTypeFilter, nftables.ChainHookOutput, *nftables.ChainPriorityFilter)(
-		matchMark(markPass), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Source, netip.PrefixFrom(source, 32)), matchProto(unix.IPPROTO_TCP), rejectTCP)
+	refusePassing(conn, t, source, nil)
+}
+
+// refusePassing has [Attempt.Pass] refuse a link's connections, except to some ranges.
+func refusePassing(conn *nftables.Conn, t *nftables.Table, source netip.Addr, except []netip.Prefix) {
+	rule := addChain(conn, t, "passed", nftables.ChainTypeFilter, nftables.ChainHookOutput, *nftables.ChainPriorityFilter)
+	passed := slices.Concat(matchMark(markPass), matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Source, netip.PrefixFrom(source, 32)))
+	for _, p := range except {
+		rule(passed, MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})
+	}
+	rule(passed, matchProto(unix.IPPROTO_TCP), rejectTCP)
 }
 
 // unrestrict removes the rules of a link that is gone.

@@ -81,6 +81,7 @@ func (e *egress) closeLocked(a *egressActor, c *anchored, orderly bool) {
 		return
 	}
 	c.closed = true
+	c.far.sites.close()
 	if c.close(orderly); c.far.bulk {
 		a.bulk.Add(-1)
 	}
@@ -236,6 +237,7 @@ type farSocket struct {
 	actor    *egressActor
 	bulk     bool
 	retiring *atomic.Pointer[time.Duration]
+	sites    *siteCheck
 	dialogue
 }
 

@@ -196,7 +196,7 @@ func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 		if _, admitted := e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless), nil); !admitted {
 			return tunnel.ErrReset
 		}
-		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
+		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), req.Header.Values(tunnel.SiteHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
 		if err != nil {
 			return err
 		}
@@ -209,7 +209,7 @@ func caller(req *http.Request) (id string, epoch uint64) {
 	return req.PathValue("id"), epoch
 }
 
-func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn, err error) {
+func (e *egress) connect(ctx context.Context, tenant string, sites []string, r record) (_ *conn, err error) {
 	owner := fair.Owner{Tenant: tenant, Name: r.Actor}
 	free := e.node.places.TryFor(owner)
 	if free == nil {
@@ -243,7 +243,7 @@ func (e *egress) connect(ctx context.Context, tenant string, r record) (_ *conn,
 		return nil, cmp.Or(err, tunnel.ErrReset)
 	}
 	c.free, c.socket.seeks = free, c.socket.seek(0) == nil
-	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a, retiring: &e.retiring}}
+	made := &anchored{conn: c, caller: r.Epoch, owner: owner, far: &farSocket{socket: c.socket, actor: a, retiring: &e.retiring, sites: newSiteCheck(sites)}}
 	made.anchor, a.conns[r.Stream] = tunnel.NewAnchor(made.far, a.retention), made
 	e.serveLocked(a, made, patience)
 	return made.conn, nil

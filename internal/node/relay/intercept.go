@@ -42,7 +42,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 		var transport net.Conn
 		err := s.adoptAt(ctx, address) // The call would reset what has yet to be claimed.
 		if err == nil || errors.Is(err, tunnel.ErrReset) {
-			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
+			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless, a.Sites()...)
 		}
 		cancel()
 		switch {

@@ -68,6 +68,9 @@ func (f *farSocket) Peek(p []byte, offset uint64) int {
 func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	const longestHello = 4 << 10
 	from, quiet := f.delivered.Load(), f.retiring.Load()
+	if err := f.sites.check(from, p); err != nil {
+		return reason(err.Error())
+	}
 	if from < longestHello { // A chance match of the protocol's name in a ClientHello only costs a wait.
 		first := p[:min(uint64(len(p)), longestHello-from)]
 		f.multiplexed = f.multiplexed || bytes.HasPrefix(first, []byte("PRI * HTTP/2")) || bytes.Contains(first, []byte("\x02h2"))
