@@ -21,6 +21,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
 // tick spaces the looks at the other process.
@@ -53,14 +54,19 @@ func Attend(ctx context.Context, c Config, keeper []string, out io.Writer) error
 	if err != nil {
 		return err
 	}
-	defer copyLog(log, out)()
 	held, err := tryLock(c.keeperFile())
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		fmt.Fprintln(out, "This container is new, and the worker has gone on without one.")
 	} else if err != nil {
 		return err
-	} else if err := errors.Join(c.startKeeper(ctx, group, held, keeper), held.Close()); err != nil {
-		return err
+	} else if (cgroup.Paths{Unified: group}).Populated() {
+		fmt.Fprintln(out, "The last worker has lost its keeper. The next starts once that one has drained itself.")
+	}
+	defer copyLog(log, out)()
+	if held != nil {
+		if err := errors.Join(c.startKeeper(ctx, group, held, keeper), held.Close()); err != nil {
+			return err
+		}
 	}
 	for stopping := false; ; time.Sleep(tick) {
 		if ctx.Err() != nil && !stopping {
@@ -75,7 +81,6 @@ func Attend(ctx context.Context, c Config, keeper []string, out io.Writer) error
 }
 
 func (c Config) startKeeper(ctx context.Context, group string, held *os.File, command []string) error {
-	// A worker whose keeper was killed drains itself.
 	if err := AwaitSilence(ctx, c.Health, 0); err != nil {
 		return err
 	}

@@ -15,17 +15,12 @@ import (
 
 // Check names what the container lacks for a worker whose directory is data.
 func Check(data string) error {
-	// The kernel gives its first pid namespace this number.
-	const firstPIDNamespace = 0xEFFFFFFC
-	var (
-		namespace unix.Stat_t
-		volume    unix.Statfs_t
-	)
-	if err := errors.Join(unix.Stat("/proc/self/ns/pid", &namespace), unix.Statfs(data, &volume)); err != nil {
-		return fmt.Errorf("look at the container: %w", err)
+	var volume unix.Statfs_t
+	if err := unix.Statfs(data, &volume); err != nil {
+		return fmt.Errorf("the node's directory must be mounted at %s: %w", data, err)
 	}
 	switch {
-	case namespace.Ino != firstPIDNamespace:
+	case os.Getpid() == 1:
 		return errors.New("a worker needs hostPID, or its actors end with its container")
 	case volume.Type == unix.OVERLAYFS_SUPER_MAGIC || volume.Type == unix.TMPFS_MAGIC:
 		return errors.New("the node's directory is not on a disk: set workers.hostPath to one on ext4, XFS or Btrfs")
