@@ -220,6 +220,12 @@ func (c *Client) Nodes(ctx context.Context) ([]*v1.Node, error) {
 	return res.GetNodes(), err
 }
 
+// SpareWorkers names the workers that are not needed. They can all be drained together.
+func (c *Client) SpareWorkers(ctx context.Context) ([]string, error) {
+	res, err := call(ctx, c, c.api.ListNodes, &v1.ListNodesRequest{Spare: true})
+	return res.GetSpare(), err
+}
+
 // Drain empties workers, and returns nil only when they may be switched off and no work was lost.
 // It calls progress, if not nil, at each change. The drain outlives ctx; Uncordon ends it.
 // The workers in next are to be drained later, and from now on get actors only if no other fits.

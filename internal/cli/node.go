@@ -27,8 +27,26 @@ func (a *app) node() *cobra.Command {
 			}
 			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
 		}),
-	}, a.removeNode(), a.scrub(), a.recoverStore(), a.metrics(), a.health(), a.profile())
+	}, a.spare(), a.removeNode(), a.scrub(), a.recoverStore(), a.metrics(), a.health(), a.profile())
 	return cmd
+}
+
+func (a *app) spare() *cobra.Command {
+	return &cobra.Command{
+		Use: "spare", Short: "Name the workers that are not needed", Args: arguments(0, 0),
+		Example: "  stet node spare | xargs -r stet node drain",
+		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			names, err := c.SpareWorkers(ctx)
+			if err != nil {
+				return err
+			}
+			return a.report(append([]string{}, names...), func(w io.Writer) {
+				for _, name := range names {
+					row(w, name)
+				}
+			})
+		}),
+	}
 }
 
 func (a *app) removeNode() *cobra.Command {

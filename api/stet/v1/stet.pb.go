@@ -3529,7 +3529,9 @@ func (x *Node) GetProcessor() string {
 }
 
 type ListNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also say which workers are spare.
+	Spare         bool `protobuf:"varint,1,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3564,9 +3566,18 @@ func (*ListNodesRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
+func (x *ListNodesRequest) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
+}
+
 type ListNodesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// If they were asked for: workers that are not needed, and can all be drained together.
+	Spare         []string `protobuf:"bytes,2,rep,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3604,6 +3615,13 @@ func (*ListNodesResponse) Descriptor() ([]byte, []int) {
 func (x *ListNodesResponse) GetNodes() []*Node {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListNodesResponse) GetSpare() []string {
+	if x != nil {
+		return x.Spare
 	}
 	return nil
 }
@@ -5424,10 +5442,12 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06actors\x18\x06 \x01(\rR\x06actors\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\x12*\n" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\x12\x1c\n" +
-	"\tprocessor\x18\x14 \x01(\tR\tprocessor\"\x12\n" +
-	"\x10ListNodesRequest\"8\n" +
+	"\tprocessor\x18\x14 \x01(\tR\tprocessor\"(\n" +
+	"\x10ListNodesRequest\x12\x14\n" +
+	"\x05spare\x18\x01 \x01(\bR\x05spare\"N\n" +
 	"\x11ListNodesResponse\x12#\n" +
-	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"\xa2\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\x12\x14\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xa2\x01\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\tR\x04next\x12\x1d\n" +

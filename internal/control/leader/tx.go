@@ -76,6 +76,9 @@ func (s State) Census() map[placement.State]int { return s.t.sched.Census(s.now)
 // Shortage returns the memory that the workers lack.
 func (s State) Shortage() placement.Shortage { return s.t.sched.Shortage(s.now) }
 
+// Spare returns the workers that are not needed.
+func (s State) Spare() []string { return s.t.sched.Spare(s.now) }
+
 // ImageUsers names an actor for each build of an image that has one.
 func (s State) ImageUsers() map[string]string { return s.t.sched.ImageUsers() }
 

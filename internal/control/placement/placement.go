@@ -90,6 +90,8 @@ type Scheduler struct {
 	now       time.Duration
 	halted    bool
 	reserve   int64
+	// refusedUntil is refusalMemory after the last new actor for which no worker had room.
+	refusedUntil time.Duration
 
 	actors map[string]*actor // By ID.
 	byName map[string]*actor

@@ -103,6 +103,9 @@ func (s *Scheduler) Room(now time.Duration, node string) (wait time.Duration, er
 	if _, err = s.placeOn(node, need{memory: leastMemory, fresh: true}); err != nil && s.mayReturn(node) {
 		wait = patience
 	}
+	if err != nil && node == "" {
+		s.refusedUntil = now + refusalMemory
+	}
 	return wait, err
 }
 

@@ -36,11 +36,14 @@ type nodeService struct {
 }
 
 // ListNodes implements the API.
-func (svc nodeService) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+func (svc nodeService) ListNodes(ctx context.Context, req *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
 	nodes, err := svc.nodes(ctx)
 	res := &v1.ListNodesResponse{}
 	for _, n := range nodes {
 		res.Nodes = append(res.Nodes, n.Node)
+	}
+	if err == nil && req.Msg.Spare {
+		svc.term.Read(func(s leader.State) { res.Spare = s.Spare() })
 	}
 	return connect.NewResponse(res), err
 }
