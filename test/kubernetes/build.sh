@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: build.sh DIR
-# Makes DIR/run/tests.disk, which has a node's programs and a containerd directory with three images: localhost/pause:1,
+# Makes DIR/run/tests and a disk with the same, tests.disk. They have a node's programs and a containerd directory with three images: localhost/pause:1,
 # this checkout's as localhost/stet:1 and :2, and one with Python as localhost/system:1. What does not depend on the checkout is kept for a week.
 set -euo pipefail
 dir=$1 work=$1/run
@@ -50,6 +50,6 @@ load /mnt/run/stet.tar localhost/stet:{1,2}
 kill $!
 wait $!
 END
-cp "$dir"/k8s/bin/{kubelet,kube-proxy} "$work/tests"
+cp "$dir"/k8s/bin/{kubelet,kube-proxy} test/kubernetes/node.sh "$work/tests"
 mke2fs -q -t ext4 -d "$work/tests" "$work/tests.disk" 16G >/dev/null
-rm -r "$work"/{pause,tests} "$work"/{pause,stet}.tar
+rm -r "$work/pause" "$work"/{pause,stet}.tar

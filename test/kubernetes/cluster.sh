@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # A Kubernetes for a script that has its own network and mounts. Its control plane and its DNS run natively, at 10.0.2.1.
-# Node N is the emulated machine N of test/kernels/machines.sh, named node-N, and its pods have 10.244.N.0/24.
+# The node node-N has the address of machine N in test/kernels/machines.sh, and its pods have 10.244.N.0/24.
 : "${images:?}" "${work:?}"
 export PATH=$images/k8s/bin:$PATH KUBECONFIG=$work/kubeconfig KUBECACHEDIR=$work/cache HELM_CACHE_HOME=$work/cache HELM_CONFIG_HOME=$work/cache
 unset HTTP_PROXY HTTPS_PROXY http_proxy https_proxy # Nothing here leaves the script's network.
@@ -36,49 +36,43 @@ start_kubernetes() {
   daemon dns coredns -conf "$work/Corefile"
 }
 
+await_node() {
+  ip route add "10.244.$1.0/24" via "10.0.2.$1"
+  within 600 kubectl wait --for condition=Ready "node/node-$1" &>/dev/null
+}
+
 # add_node N LABELS joins a machine that has been powered on.
 add_node() {
-  ip route add "10.244.$1.0/24" via "10.0.2.$1"
   within 600 on "$1" true
-  on "$1" 'cat >/etc/kubeconfig' <"$KUBECONFIG"
-  on "$1" "n=$1 labels=$2 bash -e" <<'END'
-mount /dev/vdb /mnt
-echo 'nameserver 10.0.2.1' >/etc/resolv.conf
-ip route add default via 10.0.2.1
-for other in {11..19}; do ((other == n)) || echo "route add 10.244.$other.0/24 via 10.0.2.$other"; done | ip -batch -
-modprobe br_netfilter
-cat >/etc/containerd/config.toml <<CONFIG
-version = 2
-root = "/mnt/containerd"
-[plugins."io.containerd.grpc.v1.cri"]
-  sandbox_image = "localhost/pause:1"
-  cni.bin_dir = "/usr/lib/cni"
-[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.runc]
-  runtime_type = "io.containerd.runc.v2"
-  options.SystemdCgroup = true
-CONFIG
-mkdir -p /etc/cni/net.d
-cat >/etc/cni/net.d/pods.conflist <<CONFIG
-{"cniVersion": "1.0.0", "name": "pods", "plugins": [
-  {"type": "bridge", "isDefaultGateway": true, "hairpinMode": true, "ipam": {"type": "host-local", "subnet": "10.244.$n.0/24"}}]}
-CONFIG
-cat >/etc/kubelet.yaml <<CONFIG
-apiVersion: kubelet.config.k8s.io/v1beta1
-kind: KubeletConfiguration
-cgroupDriver: systemd
-clusterDNS: [10.0.2.1]
-clusterDomain: cluster.local
-runtimeRequestTimeout: 5m
-localStorageCapacityIsolation: false
-authentication: {anonymous: {enabled: true}, webhook: {enabled: false}}
-authorization: {mode: AlwaysAllow}
-CONFIG
-systemctl restart containerd
-systemd-run -q -u kubelet -p Restart=always -E GOMAXPROCS=1 /mnt/kubelet --config /etc/kubelet.yaml --kubeconfig /etc/kubeconfig --housekeeping-interval 1m \
-  --hostname-override "node-$n" --node-ip "10.0.2.$n" --node-labels "$labels"
-systemd-run -q -u kube-proxy -p Restart=always -E GOMAXPROCS=1 /mnt/kube-proxy --kubeconfig /etc/kubeconfig --hostname-override "node-$n" --proxy-mode nftables
-END
-  within 600 kubectl wait --for condition=Ready "node/node-$1" &>/dev/null
+  on "$1" 'mount /dev/vdb /mnt && cat >/etc/kubeconfig' <"$KUBECONFIG"
+  on "$1" /mnt/node.sh "$@"
+  await_node "$1"
+}
+
+# add_native_node N LABELS joins one in namespaces, as emulation is too slow for three stores and three controllers.
+add_native_node() {
+  mkdir -p "$work"/native/{root,upper,work}
+  # shellcheck disable=SC2016 # The inner shell expands them.
+  unshare --mount --net --uts --ipc bash -ec '
+    images=$1 work=$2 n=$3
+    ip link add eth0 type veth peer name native netns 1
+    nsenter --net=/proc/1/ns/net ip link set native master machines up
+    ip address add "10.0.2.$n/24" dev eth0; ip link set eth0 up; ip link set lo up
+    cd "$work/native"
+    mount -t overlay -o "lowerdir=$images/root,upperdir=upper,workdir=work" root root
+    cd root
+    cp "$KUBECONFIG" etc/kubeconfig
+    mount --bind "$work/tests" mnt; mount --rbind /dev dev; mount -t tmpfs run run; mount -t proc proc proc; mount -t sysfs -o ro sys sys
+    mkdir -p "$work"/tests/{srv,lib}; mount --bind "$work/tests/srv" srv; mount --bind "$work/tests/lib" var/lib
+    findmnt -rn -R /sys/fs/cgroup -o TARGET | while read -r dir; do mount --bind -o ro "$dir" ".$dir"; done
+    # Only the settings of its own network can be written. The kubelet is shown what it would set of the others.
+    mount --bind proc/sys/net proc/sys/net; mount --rbind proc/sys proc/sys; mount -o remount,bind,ro proc/sys
+    for setting in vm/overcommit_memory=1 vm/panic_on_oom=0 kernel/panic=10 kernel/panic_on_oops=1 kernel/keys/root_maxkeys=1000000 kernel/keys/root_maxbytes=25000000; do
+      file=$(mktemp -p run); echo "${setting#*=}" >"$file"; mount --bind "$file" "proc/sys/${setting%=*}"
+    done
+    pivot_root . media; export PATH=/usr/sbin:/usr/bin; hash -r; cd /; umount -l /media; mount --make-rshared /
+    exec /mnt/node.sh "${@:3}" native' bash "$images" "$work" "$@"
+  await_node "$1"
 }
 
 # add_volumes N COUNT offers directories of that node to claims.

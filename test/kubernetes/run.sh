@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: run.sh [s3]
-# Installs the chart on a real Kubernetes of emulated nodes. Under self-checking agents and open connections it replaces every worker's node,
+# Installs the chart on a real Kubernetes whose workers' nodes are emulated. Under self-checking agents and open connections it replaces every worker's node,
 # kills a worker's container and process, upgrades the chart and powers a node off. With s3, the bucket is outside Kubernetes.
 # STET_KUBERNETES names the directory that keeps the nodes' image for a week, and the last run's logs.
 # shellcheck source-path=SCRIPTDIR
@@ -14,7 +14,7 @@ if (($$ != 1)); then
   mkdir -p "$work/lib"
   test/kubernetes/build.sh "$images"
   cp bin/stet "$work"
-  trap 'rm -rf "$work"/{tests.disk,stet,etcd,s3}' EXIT
+  trap 'rm -rf "$work"/{tests.disk,tests/{containerd,lib,srv,kubelet,kube-proxy},native,stet,etcd,s3}' EXIT
   unshare --net --pid --mount-proc --fork --kill-child "$self" "$@" # Its end is that of all that it has started.
   exit
 fi
@@ -84,7 +84,7 @@ start_actors() {
   connect
 }
 
-count_connections() { stet logs talker | grep -c '^connected$'; }
+count_connections() { stet logs talker 2>/dev/null | grep -c '^connected$'; }
 has_streamed() { (($(wc -l <"$work/stream") > $1)); }
 
 # connect opens a stream from the talker, and notes how many connections that has made itself.
@@ -95,7 +95,7 @@ connect() {
   connections=$(count_connections)
 }
 
-has_talked() { [[ $(stet logs talker | tail -1) == connected ]]; }
+has_talked() { [[ $(stet logs talker 2>/dev/null | tail -1) == connected ]]; }
 
 are_whole() {
   for agent in "${agents[@]}"; do
@@ -150,12 +150,12 @@ trap '(($? == 0)) || explain' EXIT
 step "boot three nodes"
 start_kubernetes 11
 kubectl create namespace stet >/dev/null
-for n in 11 12 13; do power_on $n "$kernel"; done
+for n in 12 13; do power_on $n "$kernel"; done
 if [[ ${1:-} == s3 ]]; then start_bucket; fi
 add_volumes 11 6
 add_worker 12 &
 add_worker 13 &
-add_node 11 topology.kubernetes.io/zone=zone-1
+add_native_node 11 topology.kubernetes.io/zone=zone-1
 
 step "install the chart"
 helm install "${chart[@]}" >"$work/helm.log"

@@ -1,4 +1,4 @@
-# One slow node runs all roles but the workers.
+# One node runs all roles but the workers.
 image: localhost/stet:1
 shareNodes: true
 workers:
