@@ -93,7 +93,7 @@ func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (s
 	}
 	s.tell(cut.Base)
 	if !cut.Follows(h) && ctx.Err() == nil {
-		s.forget(cut)
+		s.Forget(cut)
 	}
 	if s.Receiving() { // A hot actor cannot wait for a copy that is slow, or does not fit.
 		s.noteFollowed(h)

@@ -75,7 +75,16 @@ func (t *task) read() {
 }
 
 // upload gives the cut another manifest, with the same key.
-func (t *task) upload() {
+func (t *task) upload(left time.Duration) {
+	if left > uploadTime { // A long one waits out an outage.
+		t.later(100*time.Millisecond, func() {
+			if !t.storeAway() {
+				left -= 100 * time.Millisecond
+			}
+			t.upload(left)
+		})
+		return
+	}
 	t.later(uploadTime, func() {
 		t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload, which the store takes only from the owner.
 			if !ok || h.Owner.Node != t.Name || t.cuts[t.ID].Manifest != t.Cut.Manifest {
@@ -102,7 +111,12 @@ func (t *task) settle() {
 			h.used = t.Cut.Generation
 		}
 		return h.Phase == placement.Running && h.Epoch == t.Epoch && h.Owner == lease.Owner(t.Owner)
-	}, t.swapped)
+	}, func(h head, o placement.Outcome) {
+		if o == placement.Done && h.generation < t.Cut.Generation && t.Kind == life.Forgo {
+			delete(t.cuts, t.ID)
+		}
+		t.swapped(h, o)
+	})
 }
 
 // checkAdoption is called when h replaces old.

@@ -39,6 +39,8 @@ type Sim struct {
 	WarmTime, FetchTime time.Duration
 	// RoundTime is how long a handover takes to save an actor that runs.
 	RoundTime time.Duration
+	// SlowUploads is added to the time in which a follower stores its cut.
+	SlowUploads time.Duration
 	// CutTime is what a last cut takes.
 	CutTime time.Duration
 	// Fails, if not nil, says which steps on instances and between workers fail.

@@ -96,9 +96,13 @@ func (t *task) swapped(h head, o placement.Outcome) {
 func (t *task) begin() {
 	switch t.Kind {
 	case life.Read:
-		t.read()
+		t.sim.after(&t.process, t.Delay, func() {
+			if !t.over {
+				t.read()
+			}
+		})
 	case life.Upload:
-		t.upload()
+		t.upload(uploadTime + t.sim.SlowUploads)
 	case life.Adopt, life.Forgo:
 		t.settle()
 	case life.Claim:

@@ -96,6 +96,23 @@ func TestATakeoverThatMissesItsDeadlineRunsTheLastGeneration(t *testing.T) {
 	}
 }
 
+func TestATakeoversDeadlineLeavesOutAnOutageThatItsUploadOutlasts(t *testing.T) {
+	for needs, adoptions := range map[time.Duration]int{24 * time.Second: 1, 45 * time.Second: 0} {
+		for seed := range *seeds / 10 {
+			s, owner, follower := streaming(seed)
+			s.SlowUploads, s.WarmTime = needs, time.Minute // The simulated leader then waits for a call, as the real one does.
+			owner.Kill()
+			runUntilStep(s, follower, life.Upload, 20*time.Second)
+			s.Run(time.Duration(seed) * time.Second)
+			s.StoreDownUntil = s.now + 9*time.Second
+			s.Run(2 * time.Minute)
+			if checkSettled(t, s, seed); s.Adoptions != adoptions {
+				t.Fatalf("seed %d: of an upload that needs %v, %d are adopted", seed, needs, s.Adoptions)
+			}
+		}
+	}
+}
+
 // Its commit is sent just before the deadline, and is held up for any time.
 func TestATakeoverWhoseCommitIsLate(t *testing.T) {
 	for seed := range *seeds {

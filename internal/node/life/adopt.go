@@ -14,6 +14,9 @@ import (
 // Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
+// Beside an upload the head is read every watchEvery. A read that takes longer than that has met an outage.
+const watchEvery = time.Second
+
 // uploadRefusals is how often an upload may find the cut damaged or the store full, before that is believed.
 const uploadRefusals = 4
 
@@ -109,7 +112,7 @@ func (a *adoption) claim(s Step) {
 			return
 		}
 		failure := r.Err
-		a.readAfterOutage(s.Owner, a.node.now, func(r Result) {
+		a.readAfterOutage(s.Owner, a.left(), func(r Result) {
 			switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
 			case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Follows(r.Head):
 				a.begin(r.Head)
@@ -123,9 +126,12 @@ func (a *adoption) claim(s Step) {
 	})
 }
 
-// readAfterOutage reads the head after a step that began at the time since has failed. It reads until the store answers or the
-// owner's lease lapses. If a read has failed, the store's return moves the deadline by all the time since.
-func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then func(Result)) {
+// left returns the time until the deadline.
+func (a *adoption) left() time.Duration { return a.until - a.node.now }
+
+// readAfterOutage reads the head after a step has failed. It reads until the store answers or the owner's lease lapses.
+// If a read has failed, the store's return gives back the time that was left when that step began.
+func (a *adoption) readAfterOutage(owner heads.Owner, left time.Duration, then func(Result)) {
 	var read func(outage bool)
 	read = func(outage bool) {
 		a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter}, func(r Result) {
@@ -134,7 +140,7 @@ func (a *adoption) readAfterOutage(owner heads.Owner, since time.Duration, then 
 				return
 			}
 			if outage && r.Err == nil {
-				a.until += a.node.now - since
+				a.until = max(a.until, a.node.now+left)
 			}
 			then(r)
 		})
@@ -150,8 +156,9 @@ func (a *adoption) begin(claimed heads.Head) {
 }
 
 func (a *adoption) upload() {
-	began := a.node.now
-	a.doAside(Step{Kind: Upload, Head: a.claimed, Cut: a.cut, Limit: max(a.until-a.node.now, leastAdoption)}, func(r Result) {
+	left := a.left()
+	upload := a.doAside(Step{Kind: Upload, Head: a.claimed, Cut: a.cut}, func(r Result) {
+		a.dropAside()
 		if r.Err == nil {
 			a.stored = r.Provisional
 			a.commit()
@@ -160,14 +167,32 @@ func (a *adoption) upload() {
 		if heads.IsDamage(r.Err) || errors.Is(r.Err, blob.ErrFull) {
 			a.refusals++
 		}
-		a.retry(began, a.upload)
+		a.retry(left, a.upload)
+	})
+	a.watch(upload, a.node.now+leastAdoption)
+}
+
+// watch cancels an upload at the deadline, but not before least. An upload waits out an outage by itself, so only these reads can tell of one.
+func (a *adoption) watch(upload *Step, least time.Duration) {
+	began := a.node.now
+	a.doAside(Step{Kind: Read, Delay: watchEvery}, func(r Result) {
+		away := a.node.now - began
+		if r.Err == nil {
+			away = max(0, away-2*watchEvery)
+		}
+		a.until, least = a.until+away, least+away
+		if a.node.now < max(a.until, least) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
+			a.watch(upload, least)
+		} else {
+			a.node.ready.Canceled = append(a.node.ready.Canceled, upload)
+		}
 	})
 }
 
-// retry repeats a step that began at that time and has failed, unless the deadline has come. A worker that has lost both the
+// retry repeats a step that has failed, and began with so much time left, unless the deadline has come. A worker that has lost both the
 // store and its lease decides nothing: it gives the head up, by a swap that also rules the commit out.
-func (a *adoption) retry(began time.Duration, step func()) {
-	a.readAfterOutage(a.owner, began, func(r Result) {
+func (a *adoption) retry(left time.Duration, step func()) {
+	a.readAfterOutage(a.owner, left, func(r Result) {
 		switch {
 		case r.Err != nil:
 			a.fail(r.Err)
@@ -185,23 +210,23 @@ func (a *adoption) retry(began time.Duration, step func()) {
 }
 
 func (a *adoption) commit() {
-	began := a.node.now
+	left := a.left()
 	a.doAside(Step{Kind: Adopt, Owner: a.owner, Epoch: a.claimed.Epoch, Cut: a.stored}, func(r Result) {
 		if r.Err == nil {
 			a.settled = &r.Head
 		} else {
-			a.retry(began, a.commit)
+			a.retry(left, a.commit)
 		}
 	})
 }
 
-// forgo uses up the cut's number. If that gets no answer, the instance ends and the head is given up.
+// forgo uses up the cut's number.
 func (a *adoption) forgo() {
 	a.doAside(Step{Kind: Forgo, Owner: a.owner, Epoch: a.claimed.Epoch, Cut: a.cut}, func(r Result) {
 		if r.Err == nil {
 			a.settled = &r.Head
 		} else {
-			a.fail(r.Err)
+			a.retry(0, a.forgo)
 		}
 	})
 }

@@ -57,9 +57,9 @@ type life struct {
 	step  *Step
 	order *Order
 	queue []*Order
-	// adoption is nil unless the order is one. Aside is then its step on the store, which runs beside those on the instance.
+	// adoption is nil unless the order is one. Aside then has its steps on the store, which run beside those on the instance.
 	adoption *adoption
-	aside    *Step
+	aside    []*Step
 	// place, unless it is nil, is where it holds a place for a cold restore, and tenant for whom it holds or awaits that.
 	place  *places
 	tenant string
@@ -127,12 +127,17 @@ func (l *life) do(s Step, then func(Result)) {
 }
 
 // doAside is do for an adoption's step on the store.
-func (l *life) doAside(s Step, then func(Result)) {
+func (l *life) doAside(s Step, then func(Result)) *Step {
 	if l.cause == nil {
 		s.ID, s.then = l.id, then
-		l.aside = &s
-		l.node.ready.Steps = append(l.node.ready.Steps, &s)
+		l.aside, l.node.ready.Steps = append(l.aside, &s), append(l.node.ready.Steps, &s)
 	}
+	return &s
+}
+
+// dropAside cancels those steps. Nothing waits for them.
+func (l *life) dropAside() {
+	l.aside, l.node.ready.Canceled = nil, append(l.node.ready.Canceled, l.aside...)
 }
 
 // interrupt has the instance ended as soon as its step is over.
@@ -141,9 +146,7 @@ func (l *life) interrupt(cause error) {
 		return
 	}
 	l.adoption = nil
-	if l.aside != nil { // Nothing waits for it.
-		l.aside, l.node.ready.Canceled = nil, append(l.node.ready.Canceled, l.aside)
-	}
+	l.dropAside()
 	if l.cause = cause; l.step != nil {
 		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
 	}

@@ -167,8 +167,8 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 		l.step = nil
 		s.then(r)
 		l.advance()
-	} else if l != nil && l.aside == s {
-		l.aside = nil
+	} else if l != nil && slices.Contains(l.aside, s) {
+		l.aside = slices.DeleteFunc(l.aside, func(other *Step) bool { return other == s })
 		s.then(r)
 		l.advance()
 	}

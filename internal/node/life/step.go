@@ -24,6 +24,7 @@ const (
 	// Upload stores the live pages of Cut for Head, which has been claimed. It returns that cut with the manifest that the store has.
 	Upload StepKind = "upload"
 	// Adopt commits Cut for Owner in Epoch, and Forgo rules that out. Each returns the head as whichever came first has left it.
+	// If that is the Forgo, the worker forgets the cut.
 	Adopt StepKind = "adopt"
 	Forgo StepKind = "forgo"
 )

@@ -139,9 +139,11 @@ func (s *Set) Provisional(head heads.Head) heads.Provisional {
 	return heads.Provisional{}
 }
 
+// Forget lets go of a cut that has missed its deadline, so that no later takeover waits for it again.
+func (s *Set) Forget(id string, cut heads.Provisional) { s.copyOf(id).cache.Forget(cut) }
+
 // StoreCut is [snapshot.Cache.Store] for the cut that [Set.Provisional] has returned, and also stores that cut's host files.
 func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provisional) (heads.Provisional, error) {
-	defer s.Scheduler.Restoring()()
 	began, c := time.Now(), s.copyOf(claimed.ID)
 	c.adopting.Store(cut.Epoch)
 	hostFiles := c.cache.HostFiles()
