@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,12 @@ func TestAnAllowedNameOpensNoOtherSiteAtItsAddress(t *testing.T) {
 	if _, err := fetch("http://api.example:81"); err == nil || !strings.Contains(err.Error(), "(7)") {
 		t.Errorf("a closed port gives %v, and no refusal", err)
 	}
+	c.Eventually(func() error {
+		if log, err := os.ReadFile(c.Node("egress-1").Log); !strings.Contains(string(log), "other.example") {
+			return errors.Join(err, errors.New("the egress node has not logged the site"))
+		}
+		return nil
+	})
 	c.Run("fault", "kill", "egress-1")
 	if _, err := fetch("http://other.example", "--connect-timeout", "2"); err == nil || strangers.Load() > 0 {
 		t.Errorf("other sites have had %d requests, and without an egress node one gives %v", strangers.Load(), err)

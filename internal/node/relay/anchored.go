@@ -34,6 +34,8 @@ var (
 	errJudging = errors.New("its actor has failed over")
 	// errDismissed ends one for which no instance will call.
 	errDismissed = fmt.Errorf("%w: its instance has ended", tunnel.ErrReset)
+	// errOtherSite ends one that its siteCheck has refused. That is no fault of the node's, and does not count as a loss.
+	errOtherSite = fmt.Errorf("%w: it may ask only for the allowed sites", tunnel.ErrReset)
 )
 
 // serveLocked waits for calls for a stream, and runs it until it ends or is stopped.
@@ -50,6 +52,8 @@ func (e *egress) serveLocked(a *egressActor, c *anchored, wait time.Duration) {
 		lost := named || errors.Is(err, errAbandoned)
 		if lost {
 			e.counts.lost.Add(1)
+		}
+		if lost || errors.Is(err, errOtherSite) {
 			slog.Warn("reset a connection", "actor", c.Actor, "remote", c.Remote, "cause", err)
 		}
 		if lost || errors.Is(err, errDismissed) || c.anchor.Mode() == tunnel.Plain || len(a.conns) > 2*maxOutbound {

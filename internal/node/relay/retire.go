@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +70,7 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	const longestHello = 4 << 10
 	from, quiet := f.delivered.Load(), f.retiring.Load()
 	if err := f.sites.check(from, p); err != nil {
-		return reason(err.Error())
+		return fmt.Errorf("%w: %w", errOtherSite, err)
 	}
 	if from < longestHello { // A chance match of the protocol's name in a ClientHello only costs a wait.
 		first := p[:min(uint64(len(p)), longestHello-from)]
