@@ -99,14 +99,18 @@ func (t *task) upload(left time.Duration) {
 	})
 }
 
+func (h *head) adopt(cut heads.Provisional) {
+	h.generation, h.manifest, h.cut, h.unrun = cut.Generation, cut.Manifest, cut.Cut, false
+	h.loss.Generation = h.generation
+}
+
 // settle is an Adopt or a Forgo.
 func (t *task) settle() {
 	t.store.swap(t.ID, func(h *head) bool {
 		switch {
 		case !t.Cut.Awaited(h.stored(t.ID)):
 		case t.Kind == life.Adopt:
-			h.generation, h.manifest, h.cut, h.unrun = t.Cut.Generation, t.Cut.Manifest, t.Cut.Cut, false
-			h.loss.Generation = h.generation
+			h.adopt(t.Cut)
 		default:
 			h.used = t.Cut.Generation
 		}

@@ -113,23 +113,28 @@ func TestATakeoversDeadlineLeavesOutAnOutageThatItsUploadOutlasts(t *testing.T) 
 	}
 }
 
-// Its commit is sent just before the deadline, and is held up for any time.
+// Its commit is sent just before the deadline, and arrives while the last generation is being rebuilt.
 func TestATakeoverWhoseCommitIsLate(t *testing.T) {
-	for seed := range *seeds {
-		s, owner, follower := streaming(seed)
-		s.Fails = failUploads
-		owner.Kill()
-		runUntilStep(s, follower, life.Upload, 20*time.Second)
-		s.Run(27 * time.Second)
-		s.Fails = nil
-		if runUntilStep(s, follower, life.Adopt, 5*time.Second) {
-			s.Run(time.Duration(seed%4) * 700 * time.Microsecond)
-			s.Late = 1
-			s.Run(time.Millisecond)
-			s.Late = 0
+	s, owner, follower := streaming(1)
+	s.SlowUploads, s.WarmTime = 25*time.Second, time.Minute
+	owner.Kill()
+	if !runUntilStep(s, follower, life.Adopt, time.Minute) {
+		t.Fatal("it never commits")
+	}
+	late := *s.heads["a0"]
+	for step := range follower.run.tasks {
+		if step.Kind == life.Adopt {
+			late.adopt(step.Cut)
 		}
-		s.Run(time.Minute)
-		checkSettled(t, s, seed)
+	}
+	follower.HeadsCutUntil = s.now + 100*time.Millisecond
+	if !runUntilStep(s, follower, life.Rebuild, 10*time.Second) {
+		t.Fatal("it never rebuilds the last generation")
+	}
+	s.put("a0", late)
+	s.Run(time.Minute)
+	if checkSettled(t, s, 1); s.Adoptions != 0 {
+		t.Error("the late commit has landed")
 	}
 }
 
