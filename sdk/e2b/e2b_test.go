@@ -26,7 +26,7 @@ func TestProtocol(t *testing.T) {
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
 			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
-			"image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort,
+			"build": testTemplateBuilds, "image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
@@ -324,7 +324,7 @@ func testBadInput(_ *localtest.Cluster, u user) {
 		{"POST /v2/sandboxes", `{"mcp":{"a":{}}}`, 501, "mcp"},
 		{"POST /v2/sandboxes", `{"network":{"maskRequestHost":"a"}}`, 501, "maskRequestHost"},
 		{"POST /v2/sandboxes", `{"network":{"allowPublicTraffic":false}}`, 501, "allowPublicTraffic"},
-		{"POST /v3/templates", "", 501, "template builds"},
+		{"PATCH /v2/templates/a", "", 501, "this call on templates"},
 		{"GET /sandboxes/{id}/metrics", "", 501, "metrics"},
 		{"GET /sandboxes/a%2Fb", "", 404, "was not found"},
 		{"GET /v2/sandboxes?nextToken=x", "", 400, "nextToken"},

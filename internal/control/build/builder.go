@@ -221,7 +221,6 @@ func (b *builder) step(ctx context.Context, c *chain, step recipe.Step) (err err
 // make runs a step, and stores what that has changed.
 func (b *builder) make(ctx context.Context, c *chain, key string, step recipe.Step, files selection) (_ templates.Record, err error) {
 	b.log.note("%s", step.Text)
-	b.log.save()
 	if err = b.revive(ctx, c); err == nil && c.marks == 0 {
 		err = b.operate(ctx, layer.Op{Kind: layer.Mark}, nil, nil)
 	}

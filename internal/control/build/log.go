@@ -2,13 +2,16 @@ package build
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 const (
@@ -18,27 +21,47 @@ const (
 	lineCost = 32
 )
 
-// A log is that of a build under way. Goroutines may share it.
+// A log is that of a build under way. Readers get only lines that are stored, so their places hold under the next leader. Goroutines may share it.
 type log struct {
-	// save stores the build with its lines so far, unless it has just done so.
-	save func()
-
 	mu    sync.Mutex
 	lines []*v1.Build_Line
-	size  int
+	// stored counts lines, and size their bytes.
+	stored, size int
 	// tail has the present step's last lines that have not fitted, of skipped in all.
 	tail    []string
 	skipped int
-	// grown is closed at the next line.
+	// grown is closed when further lines are stored.
 	grown chan struct{}
 }
 
 func (l *log) addLocked(text string) {
 	l.lines = append(l.lines, &v1.Build_Line{Time: timestamppb.Now(), Text: strings.ToValidUTF8(text[:min(len(text), maxLine)], "?")})
 	l.size += lineCost + len(text)
-	if l.grown != nil {
-		close(l.grown)
-		l.grown = nil
+}
+
+// all returns all lines, which nobody may change, and their size.
+func (l *log) all() ([]*v1.Build_Line, int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lines, l.size
+}
+
+// keepStored has store write all lines whenever there are new ones, until ctx ends. A longer log is written less often.
+func (l *log) keepStored(ctx context.Context, store func([]*v1.Build_Line) error) {
+	const shortest, perByte = 100 * time.Millisecond, time.Microsecond
+	for rest := shortest; timers.Sleep(ctx, rest) == nil; {
+		lines, size := l.all()
+		if shown, _ := l.read(); len(shown) == len(lines) {
+			continue
+		}
+		if rest = shortest + time.Duration(size)*perByte; store(lines) == nil {
+			l.mu.Lock()
+			if l.stored = len(lines); l.grown != nil {
+				close(l.grown)
+				l.grown = nil
+			}
+			l.mu.Unlock()
+		}
 	}
 }
 
@@ -49,14 +72,14 @@ func (l *log) note(format string, args ...any) {
 	l.addLocked("# " + fmt.Sprintf(format, args...))
 }
 
-// read returns all lines, which nobody may change, and what is closed at the next.
+// read returns the stored lines, which nobody may change, and what is closed when there are more.
 func (l *log) read() ([]*v1.Build_Line, <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.grown == nil {
 		l.grown = make(chan struct{})
 	}
-	return l.lines, l.grown
+	return l.lines[:l.stored], l.grown
 }
 
 func (l *log) print(text string) {

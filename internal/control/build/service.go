@@ -46,8 +46,8 @@ const (
 	maxUnfinished, buildsEach, buildsAll = 32, 4, 16
 	// maxLines bounds an answer, and longestWait the wait for one.
 	maxLines, longestWait = 1000, 10 * time.Second
-	// A build's log is stored at most every saveEvery, and all records are looked over every collectEvery.
-	saveEvery, collectEvery = 2 * time.Second, 10 * time.Minute
+	// collectEvery is how often all records are looked over.
+	collectEvery = 10 * time.Minute
 )
 
 // A Host is the leader's services that builds need beyond the API. Each acts for the caller's tenant.
@@ -294,7 +294,7 @@ func (s *Service) takeUp(tenant string, stored *v1.StoredBuild) *run {
 	}
 	lasting := asCaller(caller.With(s.config.Term.Context(), who))
 	ctx, cancel := context.WithCancelCause(lasting)
-	r := &run{log: &log{lines: stored.Build.Log}, cancel: cancel, done: make(chan struct{})}
+	r := &run{log: &log{lines: stored.Build.Log, stored: len(stored.Build.Log), size: proto.Size(stored.Build)}, cancel: cancel, done: make(chan struct{})}
 	s.running[key] = r
 	go func() {
 		defer cancel(nil)
@@ -314,17 +314,10 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 			if stored.Build.State != building {
 				return templates.ErrUnchanged
 			}
-			stored.Build.Log, _ = l.read()
 			change(stored)
 			return nil
 		})
 		return err
-	}
-	var saved time.Time
-	l.save = func() {
-		if time.Since(saved) > saveEvery {
-			saved, _ = time.Now(), record(func(*v1.StoredBuild) {}) // Only lines are lost, and only with the leader.
-		}
 	}
 	if now, err := s.readBuild(lasting, req.Id); err != nil || now.Build.State != building {
 		return // It has ended since it was read, or else the next question about it takes it up.
@@ -334,6 +327,11 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 	if b.launched {
 		l.note("another controller carries on")
 	}
+	logging, stopLogging := context.WithCancel(lasting)
+	defer stopLogging()
+	go l.keepStored(logging, func(lines []*v1.Build_Line) error {
+		return record(func(stored *v1.StoredBuild) { stored.Build.Log = lines })
+	})
 	t, failure := b.buildAndTag(ctx)
 	if failure != nil && ctx.Err() != nil {
 		failure = context.Cause(ctx)
@@ -344,6 +342,7 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 	_ = retry.Do(lasting, 100*time.Millisecond, 5*time.Second, func() error { // It fails only with the term.
 		return record(func(stored *v1.StoredBuild) {
 			stored.Request, stored.Build.State, stored.Build.Template = &v1.BuildRequest{}, ready, t
+			stored.Build.Log, _ = l.all()
 			if failure != nil {
 				stored.Build.State, stored.Build.Error = failed, fmt.Sprintf("%.2000s", strings.ToValidUTF8(failure.Error(), "?"))
 			}

@@ -55,9 +55,14 @@ func (t tree) diff(step int, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	p, dirs := newPacker(w), map[string]bool{}
+	p, dirs, changed := newPacker(w), map[string]bool{}, map[string]bool{}
 	for _, f := range now {
-		if before[f.name] != stampOf(f) {
+		if before[f.name] != stampOf(f) { // To replace it changes the time of its directory.
+			changed[f.name], changed[path.Dir(f.name)] = true, true
+		}
+	}
+	for _, f := range now {
+		if changed[f.name] {
 			if err := p.add(f); err != nil {
 				return err
 			}
