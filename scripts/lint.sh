@@ -5,7 +5,7 @@ shopt -s globstar failglob
 cd "$(dirname "$0")/.."
 
 go vet -tags known ./...
-GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/stet
+for system in darwin linux; do GOOS=$system GOARCH=arm64 go build -o /dev/null ./cmd/stet; done
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 

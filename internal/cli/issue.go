@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/join"
-	"github.com/stet-run/stet/internal/cli/local"
 )
 
 // A bundle says where a node's or a user's bundle is.
@@ -53,10 +52,10 @@ join with that one token, through the hosts that run 'stet issuer'.`,
 			if err != nil {
 				return err
 			}
-			if e, isLocal := local.Find(dir); isLocal && (role.IsNode() || role == pki.Group) {
+			if controllers, isLocal := localControllers(dir); isLocal && (role.IsNode() || role == pki.Group) {
 				return fmt.Errorf("%s is a cluster on this machine, which no other can reach: use 'stet up --workers N'", dir)
 			} else if isLocal {
-				cluster.Shared.Controllers = e.Controllers
+				cluster.Shared.Controllers = controllers
 			}
 			if role == pki.Group {
 				if !token {

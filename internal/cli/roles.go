@@ -9,47 +9,27 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/config"
-	"github.com/stet-run/stet/internal/cli/doctor"
 	"github.com/stet-run/stet/internal/cli/join"
-	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
-	"github.com/stet-run/stet/internal/node/relay"
-	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/store"
 )
 
 func (a *app) roles() []*cobra.Command {
-	return []*cobra.Command{
-		role(a, pki.Worker, "Run actors on this machine", config.File.Worker, runWorker),
+	return append(a.engineRoles(),
 		role(a, pki.Store, "Run a node of the replicated store", config.File.Store, store.Run),
-		role(a, pki.Controller, "Run a controller: the API, placement and failover", config.File.Controller, controller.Run),
 		role(a, pki.Gateway, "Route requests to actors' published ports", config.File.Gateway, gateway.Run),
-		role(a, pki.Egress, "Make actors' connections to the outside, so that no drain waits for them", config.File.EgressNode, relay.RunEgress),
 		a.issuer(),
-	}
-}
-
-// runWorker refuses a kernel on which a checkpoint could be wrong.
-func runWorker(ctx context.Context, c worker.Config) error {
-	notice := make(chan os.Signal, 1)
-	signal.Notify(notice, unix.SIGUSR1)
-	c.Notice = notice
-	if err := doctor.CheckSaving(); err != nil {
-		return fmt.Errorf("this host cannot save actors: %w; see 'stet doctor'", err)
-	}
-	return worker.Run(ctx, c)
+	)
 }
 
 func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C, error), run func(context.Context, C) error) *cobra.Command {

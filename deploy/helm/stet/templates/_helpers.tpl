@@ -88,7 +88,7 @@ tolerations: {{ toJson $root.Values.tolerations }}
 affinity:
   nodeAffinity:
     requiredDuringSchedulingIgnoredDuringExecution:
-      nodeSelectorTerms: [{matchExpressions: [{key: stet.run/worker, operator: NotIn, values: ["true"]}]}]
+      nodeSelectorTerms: [{matchExpressions: [{key: stet.run/worker, operator: NotIn, values: ["true"]}, {key: kubernetes.io/arch, operator: In, values: [amd64]}]}]
   {{- if not $root.Values.shareNodes }}
   podAntiAffinity:
     requiredDuringSchedulingIgnoredDuringExecution:
