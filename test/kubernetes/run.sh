@@ -211,9 +211,14 @@ kubectl delete "node/node-$host" >/dev/null
 within 120 worker_is "$host" '. == null'
 
 step "uninstall the chart"
-for actor in "${agents[@]}" talker; do stet rm "$actor" >/dev/null; done
+for actor in "${agents[@]}" talker; do stet suspend "$actor" >/dev/null; done
 helm uninstall stet >>"$work/helm.log"
 within 600 has_no_pods
 on $((14 + 15 - host)) '! pgrep -a stet' || fail "a process is left"
-kubectl get secret stet-cluster >/dev/null
+
+step "install it again"
+helm install "${chart[@]}" >>"$work/helm.log"
+await_worker $((14 + 15 - host))
+for agent in "${agents[@]}"; do stet resume "$agent" >/dev/null; done
+are_whole
 step PASS

@@ -57,11 +57,12 @@ func (j *job) succeeded() call {
 
 // pursue has that call under way for a worker, and no other.
 func (t *term) pursue(ctx context.Context, name string, f *facts, c call, deadline time.Time) {
+	if c == lastCall {
+		return
+	}
 	if last := t.jobs[name]; last != nil {
 		switch {
 		case last.succeeded() != f.done: // The facts are older than its end.
-			return
-		case c == noCall && f.done == drainCall && f.plan().entry == draining: // The next pass needs to know too.
 			return
 		case !last.over():
 			if sooner := !deadline.IsZero() && (last.deadline.IsZero() || deadline.Before(last.deadline)); last.call != c || sooner {
@@ -125,6 +126,7 @@ func (n Nodes) drain(ctx context.Context, name string, f *facts, deadline time.T
 	switch {
 	case err == nil:
 		n.tell(name, f, corev1.EventTypeNormal, "StetDrained", "The node has no actor left")
+	case connect.CodeOf(err) == connect.CodeNotFound: // It has never joined.
 	case connect.CodeOf(err) == connect.CodeAborted: // The worker's state then tells whether it is empty.
 		n.tell(name, f, corev1.EventTypeWarning, "StetDrainAborted", err.Error())
 	default:

@@ -24,8 +24,8 @@ import (
 const (
 	// passEvery spaces the passes over all nodes. One in which no node leaves or returns reads only the informers' caches.
 	passEvery = 500 * time.Millisecond
-	// listTime bounds the wait for Stet's list of nodes.
-	listTime = 5 * time.Second
+	// listTime bounds the wait for Stet's list of nodes. That asks every store node, so listEvery spaces the lists that no hold waits for.
+	listTime, listEvery = 5 * time.Second, 5 * time.Second
 )
 
 // Nodes makes a node's drain Stet's drain.
@@ -52,7 +52,8 @@ type term struct {
 	ledger *corev1.ConfigMap
 	jobs   map[string]*job
 	// noticed has the time at which each node's taints were first seen.
-	noticed map[[2]string]time.Time
+	noticed  map[[2]string]time.Time
+	listedAt time.Time
 }
 
 // Run works until ctx ends.
@@ -147,13 +148,14 @@ func (t *term) survey() (all map[string]*facts, deadlines map[string]time.Time) 
 
 // list adds what Stet knows, if any plan depends on that.
 func (t *term) list(ctx context.Context, all map[string]*facts) error {
-	needed := false
+	needed, due := false, time.Since(t.listedAt) >= listEvery
 	for _, f := range all {
-		needed = needed || f.node == nil || f.leaving != ""
+		needed = needed || due && f.node == nil || f.done == drainCall && (due || f.hold != nil)
 	}
 	if !needed {
 		return nil
 	}
+	defer func() { t.listedAt = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, listTime)
 	defer cancel()
 	nodes, err := t.Stet.Nodes(ctx)

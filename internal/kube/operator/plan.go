@@ -24,6 +24,8 @@ const (
 	drainCall
 	uncordonCall
 	forgetCall
+	// lastCall, in a plan, leaves the last one as it is.
+	lastCall
 )
 
 // facts are all that is known of one worker and its node.
@@ -70,7 +72,7 @@ func (f facts) planGone() plan {
 	case f.entry == unlisted || f.done == forgetCall:
 		return plan{}
 	case !f.listed:
-		return plan{entry: f.entry}
+		return plan{entry: f.entry, call: lastCall}
 	case f.state == "" || f.state == "down":
 		return plan{entry: f.entry, call: forgetCall}
 	}
@@ -79,8 +81,12 @@ func (f facts) planGone() plan {
 
 // planLeaving lets go of the node only when Stet itself says that the worker has nothing left.
 func (f facts) planLeaving() plan {
-	if f.listed && (f.state == "" || f.done == drainCall && (f.state == "drained" || f.state == "down")) {
-		return plan{entry: draining}
+	switch {
+	case f.done != drainCall:
+	case !f.listed:
+		return plan{draining, lastCall, f.hold != nil}
+	case f.state == "" || f.state == "drained" || f.state == "down":
+		return plan{draining, lastCall, false}
 	}
 	return plan{draining, drainCall, f.hold != nil}
 }
