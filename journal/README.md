@@ -110,6 +110,11 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A lost zone](lost-zone.md)
 - [A drain with a deadline](spot-notice.md)
 - [A worker in a container](worker-in-a-container.md)
+- [A worker that outlives its pod's container](worker-in-a-pod.md)
+- [Holding a node through Kubernetes's drain](holding-a-node.md)
+- [Nodes that join by themselves](joining.md)
+- [The Helm chart, and a Kubernetes to test it on](kubernetes.md)
+- [How many workers are wanted](fleet-size.md)
 - [Workers that are slow, or cannot reach the store](slow-workers.md)
 - [Moving actors that grow or turn hot](rebalancing.md)
 

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -48,7 +49,7 @@ func TestAGroupsWorkerJoinsByItselfUntilTheGroupIsRevoked(t *testing.T) {
 		c.Eventually(func() error {
 			out, err := run(c.Command(t.Context(), args...))
 			if match = regexp.MustCompile(pattern).FindString(out); err != nil || match == "" {
-				return fmt.Errorf("%v: want %s, got %v: %s", args, pattern, err, out)
+				return errors.Join(err, fmt.Errorf("%v: want %s in: %s", args, pattern, out))
 			}
 			return nil
 		})

@@ -4,7 +4,6 @@
 : "${images:?}" "${work:?}"
 export PATH=$images/k8s/bin:$PATH KUBECONFIG=$work/kubeconfig KUBECACHEDIR=$work/cache HELM_CACHE_HOME=$work/cache HELM_CONFIG_HOME=$work/cache
 unset HTTP_PROXY HTTPS_PROXY http_proxy https_proxy # Nothing here leaves the script's network.
-kernel=$(find "$images/root/boot" -name 'vmlinuz-*' -printf '%P\n' | cut -d- -f2- | sort -V | head -1)
 
 daemon() { "${@:2}" &>"$work/$1.log" & disown; }
 
@@ -35,6 +34,9 @@ start_kubernetes() {
   printf '.:53 {\nkubernetes cluster.local {\nkubeconfig %s test\n}\n}\n' "$KUBECONFIG" >"$work/Corefile"
   daemon dns coredns -conf "$work/Corefile"
 }
+
+# boot N powers a machine on, with the oldest kernel.
+boot() { power_on "$1" "$(find "$images/root/boot" -name 'vmlinuz-*' -printf '%P\n' | cut -d- -f2- | sort -V | sed -n 1p)"; }
 
 await_node() {
   ip route add "10.244.$1.0/24" via "10.0.2.$1"

@@ -112,7 +112,8 @@ lost_nothing() {
   lost_no_work
   within 60 has_streamed "$(wc -l <"$work/stream")"
   awk '$1 != NR { exit 1 }' "$work/stream" || fail "the stream has a gap"
-  [[ $(count_connections) == "$connections" ]] && has_talked || fail "the talker has lost its connection"
+  [[ $(count_connections) == "$connections" ]] || fail "the talker has had to connect again"
+  has_talked || fail "the talker has lost its connection"
 }
 
 # replace OLD NEW
@@ -150,7 +151,7 @@ trap '(($? == 0)) || explain' EXIT
 step "boot three nodes"
 start_kubernetes 11
 kubectl create namespace stet >/dev/null
-for n in 12 13; do power_on $n "$kernel"; done
+for n in 12 13; do boot $n; done
 if [[ ${1:-} == s3 ]]; then start_bucket; fi
 add_volumes 11 6
 add_worker 12 &
@@ -164,13 +165,13 @@ kubectl get configmap stet-ca -o jsonpath='{.data.ca\.pem}' >"$work/ca.pem"
 await_worker 12
 await_worker 13
 refuses_strangers
-power_on 14 "$kernel"
+boot 14
 start_actors
 lost_nothing
 
 step "replace node-12"
 replace 12 14
-power_on 15 "$kernel"
+boot 15
 step "replace node-13"
 replace 13 15
 

@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 	if c.UID == "" {
 		os.Exit(m.Run())
 	}
-	ctx, _ := signal.NotifyContext(context.Background(), unix.SIGTERM) //nolint:govet // The process ends first.
+	ctx, _ := signal.NotifyContext(context.Background(), unix.SIGTERM)
 	var err error
 	switch os.Args[1] {
 	case "container":

@@ -1,0 +1,30 @@
+# Nodes that join by themselves
+
+## Problem
+
+Each node needed a bundle that someone had made with the authority's key, and its certificate lasted ten years. A pool that replaces every node each week cannot work so.
+
+## Who signs
+
+| Option | Outcome |
+|---|---|
+| The controllers, as first proposed | Not built. A stolen controller's bundle could then issue any other, and revoking it would end nothing. Controllers also lack the store's own key, from which a worker's is made |
+| Kubernetes's CertificateSigningRequests, or cert-manager | Not built. A bundle is more than a certificate, and plain autoscaling groups have neither |
+| The operator writes a Secret for each node | Not built. A DaemonSet cannot mount one for each node, so every worker would read all |
+| **An issuer: a small server with the cluster's directory** | Kept. `stet issuer` and the operator are the same code, and differ in the proof that they take |
+
+The issuer chooses the name. Under Kubernetes it is that of the node of the token's pod. In a group it is random, so that no machine can ask for another's and take over its actors.
+
+## How long a certificate lasts
+
+A worker whose certificate has ended can make no new connection, and so loses its lease. A short life therefore turns an outage of the issuers into one of every actor. The first guess was a day. It is 72 hours, with a renewal after 6, so that 66 are left when the issuers fail.
+
+Only workers get short ones. Stores and controllers are few, are not replaced by an autoscaler, and must serve without an issuer.
+
+A node keeps its bundle, as a worker that has crashed must be back within its lease and cannot wait for a TokenReview.
+
+A group's worker renews with its certificate, since the group's token expires. The issuer then asks a controller for the revocations each time, and refuses while none answers. Under Kubernetes only the pod's token counts, so a deleted pod renews nothing.
+
+## What is left
+
+A worker's key to the store does not expire. It ends when the worker is revoked, which the operator does for each node that is gone.
