@@ -2,7 +2,7 @@ package chaos
 
 // burstyWeights replaces the stories' own in a plan for bursty actors.
 var burstyWeights = map[string]int{
-	"hot-owner-fails": 4, "hot-owner-restarts": 4, "hot-follower-fails": 3, "hot-follower-stays-away": 1, "hot-instance-ends": 2, "hot-follower-drains": 2,
+	"hot-owner-fails": 4, "hot-owner-restarts": 4, "hot-heir-restarts": 2, "hot-follower-fails": 3, "hot-follower-stays-away": 1, "hot-instance-ends": 2, "hot-follower-drains": 2,
 	"hot-both-fail": 4, "hot-leader-fails": 3, "hot-store-fails": 3, "hot-store-fails-first": 3, "hot-long-outage": 2, "hot-early-outage": 1, "hot-in-call": 4, "hot-spoilt-cut": 1,
 	"hot-saved-and-both-lost": 6, "hot-ended-and-all-lost": 2, "hot-restart": 1, "hot-rollback": 1,
 	"hot-unheard": 2, "hot-unheard-owner-returns": 2, "hot-unheard-too-long": 1, "hot-unheard-successor-fails": 5, "hot-unheard-successor-restarts": 4,

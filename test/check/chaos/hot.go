@@ -79,6 +79,14 @@ func hotOwnerRestarts(s *scene) {
 	s.replaced(owner)
 }
 
+// hotHeirRestarts restarts a successor whose instance may still be reading the cut that it has been sent.
+func hotHeirRestarts(s *scene) {
+	actor, owner, _ := s.ahead()
+	s.fail("kill", owner)
+	s.do(func() error { return s.r.Moved(s.ctx, actor, owner) })
+	s.restart(s.r.Node(actor))
+}
+
 func hotInstanceEnds(s *scene) {
 	_, owner, _ := s.ahead()
 	s.wait(0, 3)

@@ -129,6 +129,7 @@ var stories = []story{
 	{"hungry-neighbour", onAll, 0, hungryNeighbour},
 	{"hot-owner-fails", onAll, 0, hotOwnerFails},
 	{"hot-owner-restarts", onAll, 0, hotOwnerRestarts},
+	{"hot-heir-restarts", onAll, 0, hotHeirRestarts},
 	{"hot-follower-fails", onAll, 0, hotFollowerFails},
 	{"hot-instance-ends", onAll, 0, hotInstanceEnds},
 	{"hot-follower-drains", onAll, 0, hotFollowerDrains},

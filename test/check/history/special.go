@@ -50,7 +50,7 @@ func (k Kind) RepliesDurably() bool { return k == DurableReplies || k == Durable
 
 // MayBurst reports whether an actor of the kind can be bursty too.
 func (k Kind) MayBurst() bool {
-	return slices.Contains([]Kind{Plain, DurableReplies, Tenant, Threaded, Holding, Streaming, DurableStreams}, k)
+	return slices.Contains([]Kind{Plain, DurableReplies, Huge, Tenant, Threaded, Holding, Streaming, DurableStreams}, k)
 }
 
 // Special lists the kinds that suit every story, but for the plain one.

@@ -97,7 +97,7 @@ func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn
 		if kind != history.Plain {
 			a.name, a.temper = fmt.Sprint(a.name, "-", kind), tempers[kind]
 		}
-		if a.Bursty {
+		if a.Bursty && kind != history.Huge {
 			a.temper = typical
 		}
 		if kind == history.Tenant {

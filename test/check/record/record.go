@@ -279,6 +279,13 @@ func (r *Recorder) Replaced(ctx context.Context, nodes ...string) error {
 	})
 }
 
+// Moved waits until the nth actor has answered from another worker than node.
+func (r *Recorder) Moved(ctx context.Context, n int, node string) error {
+	return r.Await(ctx, func() []string {
+		return r.lagging("does not leave "+node, func(a *actor) bool { return a != r.actor(n) || a.node() != node })
+	})
+}
+
 // Settle waits until every node is ready, and every actor answers and has been saved again.
 func (r *Recorder) Settle(ctx context.Context) error {
 	since := r.Now()
