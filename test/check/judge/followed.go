@@ -54,18 +54,17 @@ func (s *subject) cutsGoOn() {
 	if !s.Bursty || s.limits.Lag == 0 {
 		return
 	}
-	var blamed time.Duration
+	var blamed, newest time.Duration
 	for _, v := range s.Views {
+		if v.FollowerAge != nil { // A new worker, or one that has another follower, does not know of that cut.
+			newest = max(newest, v.End-*v.FollowerAge)
+		}
 		in, known := s.Instances[v.Epoch]
 		window := history.Span{Start: v.Start - s.limits.Lag, End: v.End}
 		if !known || !v.Live || v.Age == nil || window.Start < max(blamed, s.born(v.Epoch).End) || s.mayLag(in.Node, window) {
 			continue
 		}
-		age := *v.Age
-		if v.FollowerAge != nil {
-			age = min(age, *v.FollowerAge)
-		}
-		if !s.require(age <= s.limits.Lag, Fresh, v.End, "its newest cut, on its follower or in the store, was %v old", age) {
+		if age := min(*v.Age, v.End-newest); !s.require(age <= s.limits.Lag, Fresh, v.End, "its newest cut, on its follower or in the store, was %v old", age) {
 			blamed = v.End
 		}
 	}
