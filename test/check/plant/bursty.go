@@ -32,7 +32,7 @@ var burstyBugs = map[string][]Bug{
 		}}},
 	},
 	"firstSendsWait": {
-		{"unheard-sends-time-out", judge.Unharmed, history.Plain, times(8, "hot-unheard-store-fails"), []Edit{{
+		{"unheard-sends-time-out", judge.Unharmed, history.Plain, times(6, "hot-unheard-store-fails"), []Edit{{
 			"internal/node/worker/thaw.go", "askPatience = 2 * time.Second", "askPatience = time.Hour",
 		}}},
 	},

@@ -69,6 +69,7 @@ static void write_line(const char *path, int flags, const char *word) {
 int main(int argc, char **argv) {
   if (argc != 4) return 2;
   number = argv[1], outside = (struct sockaddr_in){AF_INET, htons(atoi(argv[3])), {inet_addr(argv[2])}};
+  setenv("RES_OPTIONS", "timeout:5 attempts:1", 1), setenv("LOCALDOMAIN", "", 1); // A look-up gives up after five seconds.
   signal(SIGPIPE, SIG_IGN), srandom(atoi(number));
   for (char word[WORD], told[WORD] = "";; usleep(REST_US)) {
     read_word(word);
