@@ -26,7 +26,7 @@ These were looked for by reading.
 | A gateway's stream | No: it is never salvaged |
 | The answer comes on another connection than the request, as in MCP's older transport over server-sent events | **Open.** `TestKnownAnAnswerOnAnotherConnectionOutlivesItsInstance` |
 
-The last cannot be told from a model's reply under TLS. Resetting every connection to a far end that has heard from the dead instance would cover one server at one address. But it would end all other replies of an agent that asks its model in parallel, and not cover a broker, a second address or a row that is read back. Only holding the request back covers those, which durable connections do. That rule was not built, and its cost was not measured.
+The last has [a file of its own](an-answer-on-another-connection.md).
 
 ## Attempt to break it
 
