@@ -57,7 +57,7 @@ func (in *Instance) Hear(head heads.Head, connect func()) error {
 	}
 	in.record.Manifest = latest.Manifest // The next worker has no other.
 	in.twin.Committed(latest.Manifest)
-	in.warmCopy.Started()
+	in.warmCopy.Adopted()
 	if err := errors.Join(in.Err(), in.resize(head.Spec)); err != nil {
 		return err
 	}

@@ -142,6 +142,15 @@ func (s *Set) Provisional(head heads.Head) heads.Provisional {
 // Forget lets go of a cut that has missed its deadline, so that no later takeover waits for it again.
 func (s *Set) Forget(id string, cut heads.Provisional) { s.copyOf(id).cache.Forget(cut) }
 
+// Adopted is [Copy.Started] for a copy whose cut has been committed. c may be nil.
+func (c *Copy) Adopted() {
+	if c != nil {
+		c.cache.Forget(c.cache.Provisional())
+		c.claim.Pin(0)
+		c.Started()
+	}
+}
+
 // StoreCut is [snapshot.Cache.Store] for the cut that [Set.Provisional] has returned, and also stores that cut's host files.
 func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provisional) (heads.Provisional, error) {
 	began, c := time.Now(), s.copyOf(claimed.ID)

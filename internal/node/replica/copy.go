@@ -216,7 +216,6 @@ func (c *Copy) HoldsCut() bool { return c != nil && c.cache.Provisional().Exists
 // Started says that the copy's actor runs here. The copy, which may be nil, is then only a cache until the volume's turn to load.
 func (c *Copy) Started() {
 	if c != nil {
-		c.claim.Pin(0)
 		c.claim.Reserve(capacity.Cache, 0)
 	}
 }
