@@ -417,6 +417,18 @@ func TestARestartJustAfterACommitLeavesTheFollowerItsCuts(t *testing.T) {
 	}
 }
 
+func TestCopiesOfRecordsDoNotPileUp(t *testing.T) {
+	p := newPair(t)
+	for i := range uint64(20) {
+		p.write("m", i, 1, i+3)
+		p.save(t)
+		must(t, p.Remember())
+	}
+	if files, _ := filepath.Glob(p.spoolDir + "-records/*"); len(files) != len(p.base.layers)+2 {
+		t.Errorf("it keeps %d files for %d layers", len(files), len(p.base.layers))
+	}
+}
+
 func TestNoWriterResumesFromAGenerationThatIsOutdated(t *testing.T) {
 	p := newPair(t)
 	must(t, p.Remember())

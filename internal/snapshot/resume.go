@@ -51,7 +51,13 @@ func (w *Writer) Remember() error {
 	if err != nil {
 		return err
 	}
-	return w.spool.KeepCopy(headName, headCopy{encoded, recovery})
+	err = w.spool.KeepCopy(headName, headCopy{encoded, recovery})
+	names := []string{headName}
+	for _, ref := range slices.Concat(base.manifest.Layers, w.noted, []format.Ref{head.Latest().Manifest}) {
+		names = append(names, packstore.RecordName(ref))
+	}
+	w.spool.RetainCopies(names)
+	return err
 }
 
 // copyRecords keeps copies of the manifest at ref and the layers of g, except those in some packs.
@@ -95,11 +101,6 @@ func (w *Writer) settleSpool(remember bool) {
 	}
 	if remember {
 		_ = w.Remember() // Otherwise the next worker asks the store.
-		names := []string{headName}
-		for _, ref := range slices.Concat(base.manifest.Layers, w.noted, []format.Ref{ref}) {
-			names = append(names, packstore.RecordName(ref))
-		}
-		w.spool.RetainCopies(names)
 	}
 }
 

@@ -46,7 +46,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a failed cut is forgotten", "save/cut.go", "Err: o.Err, Again: again", "Again: again", amongFaults, "forgets the changes"},
 		{"routine cuts in a departure", "save/machine.go", "case m.departure.state == departed:", "case false:", amongFaults, "beside its departure"},
 		{"a commit stops cuts", "save/machine.go", "return m.cutBesideCommit()", "return false", ages, "a death would lose"},
-		{"a swap in doubt stops cuts", "save/machine.go", "if m.cut.overdue.IsZero() ||", "if true ||", ages, "a death would lose"},
+		{"a swap in doubt stops cuts", "save/cut.go", "if patience > 0 {", "if false {", ages, "a death would lose"},
 		{"a commit voids the follower's cut", "../snapshot/heads/provisional.go", " || k.Cut.Epoch == p.Epoch && k.Cut.Sequence < p.Cut.Sequence", "", ages, "a death would lose"},
 		{"a small cut is spooled", "save/cut.go", "r.Size+backlog.StoredBytes > mostLent", "r.Size+backlog.StoredBytes > 0", rates, "through its spool"},
 		{"a cloud takes every cut", "sched/stream.go", "case r.Commit == 0:", "case true:", rates, "too often"},

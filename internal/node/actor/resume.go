@@ -74,7 +74,14 @@ func (in *saver) openSpool(ctx context.Context, writer *snapshot.Writer) error {
 
 // leaveToNextWorker is the last that the instance's goroutine does.
 func (in *saver) leaveToNextWorker() {
-	if errors.Is(in.Err(), ErrDetached) && in.feed.Followed() {
+	if errors.Is(in.Err(), ErrDetached) {
+		in.remember()
+	}
+}
+
+// remember lets the next worker take cuts while the store is down. It runs on the instance's goroutine.
+func (in *saver) remember() {
+	if in.feed.Followed() {
 		in.noteStoredFiles()
 		_ = in.writer.Load().Remember() // Otherwise that worker waits for the store.
 	}

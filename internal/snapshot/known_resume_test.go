@@ -1,0 +1,14 @@
+//go:build known
+
+package snapshot
+
+import "testing"
+
+func TestKnownACrashAsTheStoreFailsLeavesASmallActorWithoutCuts(t *testing.T) {
+	p := newPair(t)
+	p.write("m", 0, 10, 3)
+	p.save(t)
+	if err := p.restart(p.storeDown()); err != nil {
+		t.Errorf("the next worker cannot take a cut before the store answers: %v", err)
+	}
+}
