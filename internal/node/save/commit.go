@@ -120,8 +120,9 @@ func (m *Machine) endCommit(o Outcome) {
 	default:
 		m.Scheduler().Followed(m.Instance.MaySpool())
 		m.Scheduler().Committed(m.describe(o))
-		if job != nil && job.Purpose > Routine && IsLost(o.Err) { // Only a new cut can have those pages.
-			job.lendsOnly, m.again = true, job
+		if IsLost(o.Err) { // Only a new cut can have those pages, and none reaches the follower before its commit.
+			m.again = cmp.Or(job, &Job{Purpose: Routine})
+			m.again.lendsOnly = true
 		} else if job != nil {
 			job.tell(o)
 		}

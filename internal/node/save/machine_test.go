@@ -280,3 +280,11 @@ func TestANewWorkersFirstCutIsLentAtAnySizeButNotForEver(t *testing.T) {
 	r.now = r.now.Add(Patience)
 	r.expect("spool settle")
 }
+
+func TestADamagedSpoolIsReplacedWithoutWaitingForTheBudget(t *testing.T) {
+	r := newRig(t)
+	r.beginCommit()
+	r.results[Upload] = []Result{{Err: &snapshot.LostError{Spooled: true}}}
+	r.finish(Upload)
+	r.expect(direct)
+}

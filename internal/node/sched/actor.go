@@ -93,8 +93,9 @@ type Actor struct {
 	captured time.Time
 	// asked says that somebody waits, hurried that the cut is for a move, and first that none has committed.
 	asked, hurried, first bool
-	// answering says that somebody asked for the present or last cut.
+	// answering says that somebody asked for the present or last cut, which began at answered.
 	answering bool
+	answered  time.Time
 	// probe is when to look again whether it has changed less than its last cut makes expected.
 	probe time.Time
 	// quiet says that the actor has stopped working since its last cut.
@@ -180,7 +181,7 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 }
 
 // funded reports whether the budget allows a cut of the expected size.
-// A request overdraws the account, unless the last cut was one too and has not been paid for.
+// A request overdraws the account, unless the last cut was a recent one too and has not been paid for.
 func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && (a.credit >= 0 || !a.answering) }
 
 // backlog returns the bytes that a large cut has still to send, or a part of them while it is being taken.

@@ -22,6 +22,8 @@ const (
 	stormPatience, stormWake = 15 * time.Second, 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
+	// A request waits for requestRest at most until the one before has been paid for.
+	requestRest = time.Minute
 	// An actor is hot if its cuts rewrite over hotPace stored bytes a second.
 	hotPace = 6e6
 	// followerAim is the time between a hot actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.

@@ -380,3 +380,17 @@ func TestANewWorkersFirstCutsGoToFollowersOnlyOnceTheStoreHasFailedOne(t *testin
 		t.Errorf("the jobs are %+v", jobs)
 	}
 }
+
+func TestARequestWaitsAMinuteAtMostForTheDebtOfTheLast(t *testing.T) {
+	w := newWorld(1, reference(budgetRate/100))
+	p := w.add(steady(1e6), automatic)
+	w.run(time.Minute)
+	p.burst = 2e9
+	for range 2 {
+		p.ask()
+		w.run(5 * time.Second)
+	}
+	if w.run(requestRest); len(p.answers) != 2 || p.answers[1] < requestRest/2 {
+		t.Errorf("the requests took %v", p.answers)
+	}
+}
