@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -71,16 +70,19 @@ func (a hotAgent) expectFrom(m mark, takenAfter time.Time) localtest.Actor {
 	return now
 }
 
-// outliveDeathsOnS3 has agents of every pace lose their worker, and then their whole zone. The cluster has workers 1, 3 and 5 in zone-1, and 2 and 4 in zone-2.
+// outliveDeathsOnS3 has agents of every pace lose their worker, and then the rest of its zone's workers. The cluster has workers 1, 3 and 5 in zone-1, and 2 and 4 in zone-2.
 func outliveDeathsOnS3(t *testing.T, c *localtest.Cluster) {
 	agents := startPaces(t, c, "worker-1")
+	near := []string{"worker-3", "worker-5"}
 	for _, a := range agents {
-		now := c.Await(a.Name, func(now localtest.Actor) bool {
+		if follower := c.Inspect(a.Name).Follower; !slices.Contains(near, follower) {
+			t.Errorf("%s is followed by %q, outside its zone", a.Name, follower)
+		}
+	}
+	for _, a := range agents {
+		c.Await(a.Name, func(now localtest.Actor) bool {
 			return now.FollowerAgeMS != nil && now.Generation > 0 && now.CheckpointAgeMS > 2*spec.DefaultInterval.Milliseconds()
 		})
-		if !slices.Contains([]string{"worker-3", "worker-5"}, now.Follower) {
-			t.Errorf("%s is followed by %q, outside its zone", a.Name, now.Follower)
-		}
 	}
 	typical := c.Inspect(agents[1].Name)
 	c.Await(typical.Name, func(now localtest.Actor) bool { return now.Generation > typical.Generation })
@@ -99,9 +101,14 @@ func outliveDeathsOnS3(t *testing.T, c *localtest.Cluster) {
 		}
 	}
 	fail(hotAgent.followed, func() { c.Run("fault", "wipe", "worker-1") })
+	for _, a := range agents {
+		if !slices.Contains(near, c.Inspect(a.Name).Node) {
+			c.Run("move", a.Name, "--to", near[0])
+		}
+	}
 	fail(hotAgent.acknowledged, func() {
-		for _, n := range []int{3, 5} {
-			c.Run("fault", "pause", fmt.Sprint("worker-", n))
+		for _, worker := range near {
+			c.Run("fault", "pause", worker)
 		}
 	})
 	for _, a := range agents {
@@ -110,3 +117,22 @@ func outliveDeathsOnS3(t *testing.T, c *localtest.Cluster) {
 }
 
 var twoZones = []string{"--workers", "5", "--zones", "2"}
+
+func TestOnS3FollowersAreNearAndCommitsFarApart(t *testing.T) {
+	t.Parallel()
+	outliveDeathsOnS3(t, localtest.Start(t, append(twoZones, "--as-s3")...))
+}
+
+func TestASlowFollowerIsReplaced(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "3", starved, "--as-s3")
+	_, before := a.ahead()
+	a.c.Run("fault", "slow", before.Follower)
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Follower != before.Follower })
+	began := time.Now()
+	m := a.followed()
+	a.wipe(before.Node)
+	if now := a.expectFrom(m, began); now.Node == before.Follower {
+		t.Errorf("it has gone to %s, which is slow", now.Node)
+	}
+}
