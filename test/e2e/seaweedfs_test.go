@@ -101,7 +101,7 @@ func TestSeaweedFS(t *testing.T) {
 	s3 := startSeaweedFS(t, c)
 	store, err := blob.NewS3(s3)
 	must(t, err)
-	c.Eventually(func() error { // It fails large writes until it has made the bucket's volumes.
+	c.Eventually(func() error { // It fails writes for a moment after it has made the bucket.
 		_, err := store.Put(t.Context(), "probe/first", make([]byte, 1<<20), blob.Condition{})
 		return err
 	})
@@ -121,6 +121,20 @@ func TestSeaweedFS(t *testing.T) {
 	c.Up()
 	outliveDeathsOnS3(t, c)
 
+	// The other kinds of object must suit it too.
+	const name = "typical-of-worker-1"
+	c.Run("suspend", name)
+	c.Run("fork", name, "copy")
+	c.Run("resume", name)
+	c.Run("fsck", "copy")
+	c.Run("rm", "copy")
+	c.Tenant("other").Run("run", "--name", "theirs", "--", "sleep", "1d")
+	c.Eventually(func() error {
+		if feed := c.Run("feed"); !strings.Contains(feed, "copy") {
+			return fmt.Errorf("the feed has only %s", feed)
+		}
+		return nil
+	})
 	heads := 0
 	for _, err := range store.List(t.Context(), "heads/") {
 		must(t, err)

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// The followers of busy actors are dealt out, so that a worker's death does not send several of them to one successor, and so that
-// no worker is sent much more than the others. A follower that cannot keep up is replaced. See journal/followers-on-s3.md.
+// The followers of busy actors are dealt out, so that a worker's death does not send several of them to one successor, so that each
+// fits there, and so that no worker is sent much more than the others. A follower that cannot keep up is replaced. See journal/followers-on-s3.md.
 
 const (
 	// An actor may share its follower with a sibling until it has been busy for burstTime. A burst is over before another would have caught up.
@@ -29,13 +29,17 @@ func (f *failover) noteBusy(now time.Duration, busy bool) bool {
 	return busy
 }
 
-// A share counts the actors that one worker is named to follow.
-type share struct{ hot, busy int }
+// A share counts the actors that one worker is named to follow, and adds up their sizes.
+type share struct {
+	hot, busy    int
+	memory, disk int64
+}
 
 type shares map[*node]share
 
 func (s shares) add(n *node, a *actor, by int) {
 	count := s[n]
+	count.memory, count.disk = count.memory+int64(by)*a.memory, count.disk+int64(by)*a.disk
 	if count.busy += by; a.hot {
 		count.hot += by
 	}
@@ -77,7 +81,7 @@ func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed
 			d.siblings.add(fo.s.nodes[a.Follower], a, 1)
 		}
 		for _, a := range actors {
-			if d.name(a) && a.hot {
+			if !a.at.silent && d.name(a) && a.hot { // Its follower may be rebuilding it already.
 				changed[a] = true
 			}
 		}
@@ -124,22 +128,34 @@ func (d *dealer) excess(a *actor, present *node) func(*node) int {
 	const weight = 1 << 10
 	slots, settled := a.slots(), d.fo.s.now >= a.failover.settlesAt
 	return func(n *node) int {
-		if (a.hot || settled || n != present) && n.clashes(slots) > 0 { // A failover would pass it over.
-			return weight * weight * weight
+		unfit := 0
+		if (a.hot || settled || n != present) && (n.clashes(slots) > 0 || !d.fits(a, n, n == present)) { // A failover would pass it over.
+			unfit = weight * weight * weight
 		}
 		var siblings share
 		if settled || n != present {
 			siblings = d.siblings[n]
 		}
 		if !a.hot {
-			return siblings.busy
+			return unfit + siblings.busy
 		}
 		beyond := d.fleet[n].hot - d.hotShare
 		if n != present { // One that has the actor already keeps one more than its share.
 			beyond++
 		}
-		return (siblings.hot*weight + max(beyond, 0)) * weight
+		return unfit + (siblings.hot*weight+max(beyond, 0))*weight
 	}
+}
+
+// fits reports whether a worker has the memory to run an actor with those of its siblings that it follows, and the disk for that
+// beside all its busy copies. One that is not its present follower needs a quarter more, so that the actor does not go back and forth.
+func (d *dealer) fits(a *actor, n *node, present bool) bool {
+	copies := d.fleet[n]
+	memory, disk := d.siblings[n].memory+a.memory, copies.memory+copies.disk+a.memory+2*a.disk
+	if !present {
+		memory, disk = memory+memory/4, disk+disk/4
+	}
+	return n.room() >= memory && !n.lacksDisk(disk)
 }
 
 // slowFollowers is one actor's account of those that have failed to keep up with it.

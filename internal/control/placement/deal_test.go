@@ -186,6 +186,37 @@ func TestABusyActorFailsOverToItsFollowerHoweverLoadedThatIs(t *testing.T) {
 	}
 }
 
+func TestABusyActorLeavesAFollowerThatCouldNotRunIt(t *testing.T) {
+	const size = 1 << 30
+	for lack, setRoom := range map[string]func(*node, int64){
+		"memory": func(n *node, room int64) { n.MemoryFree = n.Memory/50 + room },
+		"disk":   func(n *node, room int64) { n.Disk, n.DiskFree = 1<<40, 3*room },
+	} {
+		f := newFollowFleet(3, Config{})
+		a := f.runOn("w0")
+		a.busy, a.memory, a.disk, a.Follower = true, size, size, "w1"
+		f.round(time.Second)
+		for _, step := range []struct {
+			w1, w2 int64
+			silent bool
+			want   string
+		}{
+			{size + 1, 2 * size, false, "w1"},
+			{size / 2, size + 1, false, "w1"}, // The other only just fits.
+			{size / 2, 2 * size, true, "w1"},
+			{size / 2, 2 * size, false, "w2"},
+			{2 * size, size + 1, false, "w2"},
+		} {
+			setRoom(f.nodes["w1"], step.w1)
+			setRoom(f.nodes["w2"], step.w2)
+			a.at.silent = step.silent
+			if got := f.round(burstTime)["w0"].Followers[a.ID]; got != step.want {
+				t.Errorf("with %s of %+v, it is followed by %s", lack, step, got)
+			}
+		}
+	}
+}
+
 func TestWorkersFollowThoseOfTheirOwnVersion(t *testing.T) {
 	f := newFollowFleet(6, Config{NearFollowers: true})
 	for _, n := range f.nodeList {

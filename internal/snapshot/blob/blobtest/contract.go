@@ -153,6 +153,7 @@ func checkCommits(t *testing.T, s blob.Store, head string) {
 }
 
 // Commits that travel together succeed or fail alone, and race with plain swaps too.
+// checkCommitRace names no pack as if its head were a folder, which Stet never does and SeaweedFS refuses.
 func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 	var wg sync.WaitGroup
 	var mayHaveWon [8][6]bool
@@ -161,7 +162,7 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 		cond := blob.Condition{ETag: put(t, s, head, nil, blob.Condition{}, nil)}
 		var winners atomic.Int64
 		for i := range mayHaveWon[h] {
-			c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, "/", i)), Pack: noise(byte(i), 20_000), Key: head, Data: []byte{byte(i)}, Condition: cond}
+			c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, "-pack/", i)), Pack: noise(byte(i), 20_000), Key: head, Data: []byte{byte(i)}, Condition: cond}
 			wg.Go(func() {
 				commit := s.Commit
 				if i == 5 {
@@ -192,7 +193,7 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 		if err != nil || len(data) != 1 || !rivals[data[0]] {
 			t.Fatalf("%s holds %v, %v; the commits that were not refused are %v", head, data, err, rivals)
 		}
-		if pack, _, err := s.Get(t.Context(), Beside(s, head, fmt.Sprint(head, "/", data[0]))); !bytes.Equal(pack, noise(data[0], 20_000)) {
+		if pack, _, err := s.Get(t.Context(), Beside(s, head, fmt.Sprint(head, "-pack/", data[0]))); !bytes.Equal(pack, noise(data[0], 20_000)) {
 			t.Errorf("%s lacks its winner's pack: %v", head, err)
 		}
 	}
