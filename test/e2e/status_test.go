@@ -61,7 +61,7 @@ func TestTheStatusPageShowsRisksAndDrainsInABrowser(t *testing.T) {
 		})
 	}
 	shows(`Actors running 2`, `Nodes ready 9 of 10`, `Oldest unsaved work [1-9]`, `worker-2 drained 0 Nothing`,
-		fmt.Sprintf(`calm running worker-1 [%d-9][0-9]* [0-9.]+m?s [1-9][0-9.]*.?s`, generation), `worker-1 worker ready 2`)
+		fmt.Sprintf(`calm running worker-1 ([%d-9]|[1-9][0-9]+) [0-9.]+m?s (-|[0-9.]+m?s) [1-9][0-9.]*.?s`, generation), `worker-1 worker ready 2`)
 	if _, err := localtest.Fetch(t.Context(), strings.TrimSuffix(url, path.Base(url))); err == nil {
 		t.Error("the page is served without its secret")
 	}
