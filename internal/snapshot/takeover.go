@@ -15,11 +15,11 @@ import (
 // Store uploads the cache's cut p as the next generation of claimed, a head that names this worker, whatever generation p was built on.
 // It shares the packs that the head's newest generation reads, and copies the live pages of all others, from the cache or else the store.
 // Like any upload, it leaves the store its margin. It returns p with the new manifest, for [heads.Table.Adopt]. Any goroutine may call it.
-func (s *Cache) Store(ctx context.Context, claimed heads.Head, p heads.Provisional) (heads.Provisional, Stats, error) {
+func (s *Cache) Store(ctx context.Context, claimed heads.Head, p heads.Provisional, uploads blob.Link) (heads.Provisional, Stats, error) {
 	if err := claimed.Locked(); err != nil {
 		return p, Stats{}, err
 	}
-	repo := s.repo.on(s.repo.Packs.WithRing(claimed.Ring))
+	repo := s.repo.on(s.repo.Packs.WithRing(claimed.Ring).WithUploads(uploads))
 	g, err := repo.Packs.Open(ctx, p.Manifest)
 	if err != nil {
 		return p, Stats{}, fmt.Errorf("read the follower's cut: %w", err)

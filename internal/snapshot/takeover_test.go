@@ -35,7 +35,7 @@ func (p *pair) claim() heads.Provisional {
 }
 
 func (p *pair) storeCut(cut heads.Provisional) (heads.Provisional, error) {
-	cut, _, err := p.follower.Store(bg, p.storedHead(), cut)
+	cut, _, err := p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
 	return cut, err
 }
 
@@ -186,7 +186,7 @@ func TestATakeoverStoresOnlyWhatIsLive(t *testing.T) {
 	}
 	backlog, _ := p.Backlog()
 	cut := p.claim()
-	_, stats, err := p.follower.Store(bg, p.storedHead(), cut)
+	_, stats, err := p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
 	if must(t, err); stats.StoredBytes > backlog.StoredBytes*11/10 {
 		t.Errorf("it stores %d bytes, and %d are live", stats.StoredBytes, backlog.StoredBytes)
 	}

@@ -162,7 +162,7 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	var stats snapshot.Stats
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		cut, stats, err = c.cache.Store(ctx, claimed, cut)
+		cut, stats, err = c.cache.Store(ctx, claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
 		return err
 	})
 	group.Go(func() error { return s.StoreHostFiles(ctx, hostFiles) })

@@ -35,6 +35,7 @@ type Wave struct {
 	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
 	turns, decoders turns
 	arrivals        arrivals
+	takeovers       turns
 	// onDemand has the places of busy actors that are loaded on demand.
 	onDemand *semaphore.Weighted
 	// failed has the IDs of the actors whose last load on demand failed.
@@ -48,6 +49,7 @@ func NewWave() *Wave {
 		backfills: semaphore.NewWeighted(int64(max(1, processors/processorsPerBackfill))),
 		onDemand:  semaphore.NewWeighted(maxOnDemand),
 		turns:     turns{free: max(fewestTurns, processors)},
+		takeovers: turns{free: 1},
 		decoders:  turns{free: max(2, processors-1), longest: longestDecoding},
 	}
 }

@@ -47,7 +47,9 @@ const (
 	widestFetch = 256 << 20
 	// A window shrinks when transfers take this much longer than the quickest, and than their bytes need at streamRate.
 	uploadDelay, fetchDelay = 100 * time.Millisecond, time.Second
-	streamRate              = 40e6
+	// A longer queue than takeoverDelay would endanger a lease.
+	takeoverDelay = 400 * time.Millisecond
+	streamRate    = 40e6
 	// stuck is how long a transfer waits for a window in which none succeeds.
 	stuck = 45 * time.Second
 )

@@ -10,7 +10,7 @@ import (
 //
 // Lock order: Scheduler.mu, then Link.mu.
 type Scheduler struct {
-	Uploads, Fetches *Link
+	Uploads, Takeovers, Fetches *Link
 
 	mu    sync.Mutex
 	plan  *Plan
@@ -19,7 +19,7 @@ type Scheduler struct {
 
 // New returns the scheduler of a node. It runs nothing while it has no actors.
 func New(c Config) *Scheduler {
-	s := &Scheduler{Uploads: NewLink(NewUploads()), Fetches: NewLink(NewFetches()), plan: NewPlan(time.Now(), c)}
+	s := &Scheduler{Uploads: NewLink(NewUploads()), Takeovers: NewLink(NewTakeovers()), Fetches: NewLink(NewFetches()), plan: NewPlan(time.Now(), c)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.timer = time.AfterFunc(tick, func() { s.update(func(time.Time) {}) })

@@ -39,6 +39,9 @@ type Window struct {
 // NewUploads returns a window that keeps commits quick.
 func NewUploads() *Window { return &Window{delay: uploadDelay, size: widest, widest: widest} }
 
+// NewTakeovers returns a window for followers' cuts, whose actors are unheard until those are stored. It gives way later than that of routine uploads.
+func NewTakeovers() *Window { return &Window{delay: takeoverDelay, size: widest, widest: widest} }
+
 // NewFetches returns a window that keeps fetches from timing out.
 func NewFetches() *Window { return &Window{delay: fetchDelay, size: widestFetch, widest: widestFetch} }
 

@@ -45,6 +45,9 @@ func (ps *Store) WithLinks(uploads, downloads blob.Link) *Store {
 	return &linked
 }
 
+// WithUploads is [Store.WithLinks] for uploads alone.
+func (ps *Store) WithUploads(link blob.Link) *Store { return ps.WithLinks(link, ps.downloads) }
+
 // WithCache returns a store that looks in the directory of a [Cache] before it asks the bucket.
 // What it finds there counts only if its checksums hold, so the directory may be
 // incomplete, damaged or removed at any time. It leaves there the records that it reads,

@@ -1,0 +1,67 @@
+package restore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// A narrowLink passes one pack at a time.
+type narrowLink chan struct{}
+
+func (l narrowLink) Enter(context.Context, int) (time.Duration, func(blob.Result), error) {
+	l <- struct{}{}
+	return 0, func(blob.Result) { <-l }, nil
+}
+
+func (narrowLink) PackSize() int { return 4 << 20 }
+
+// uploadAll returns when each of some cuts has passed a link of 100 MiB/s. As in a packer, a pack is made once the last has its turn.
+func uploadAll(t *testing.T, through func(blob.Link, uint64) blob.Link, cuts []uint64) []time.Duration {
+	shared, began, took := make(narrowLink, 1), time.Now(), make([]time.Duration, len(cuts))
+	var all sync.WaitGroup
+	for i, bytes := range cuts {
+		all.Go(func() {
+			link := through(shared, bytes)
+			var sending sync.WaitGroup
+			for range bytes / uint64(link.PackSize()) {
+				time.Sleep(5 * time.Millisecond)
+				_, leave, err := link.Enter(t.Context(), link.PackSize())
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				sending.Go(func() {
+					time.Sleep(40 * time.Millisecond)
+					leave(blob.Answered)
+				})
+			}
+			sending.Wait()
+			took[i] = time.Since(began)
+		})
+	}
+	all.Wait()
+	return took
+}
+
+func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cuts := []uint64{1000 << 20, 1000 << 20, 1000 << 20}
+		for i := range uint64(27) {
+			cuts = append(cuts, (20+4*i)<<20)
+		}
+		even := uploadAll(t, func(link blob.Link, _ uint64) blob.Link { return link }, cuts)
+		ordered := uploadAll(t, NewWave().ForTakeover, cuts)
+		slices.Sort(even)
+		slices.Sort(ordered)
+		t.Log("evenly:", even, "in order:", ordered)
+		if median, last := len(cuts)/2, len(cuts)-1; ordered[median] > even[median]/2 || ordered[last] > even[last] {
+			t.Error("the order gains too little, or costs bandwidth")
+		}
+	})
+}
