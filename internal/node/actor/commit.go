@@ -31,7 +31,9 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 		ctx = in.client().Captured(from.ctx, sizeOf(content.Changes)+backlog.StoredBytes)
 		store = func(ctx context.Context) (*snapshot.Upload, error) { return writer.Upload(ctx, content) }
 	} else {
-		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Hasty: s.Job != nil && s.Job.Purpose > save.Routine})
+		hasty := s.Job != nil && s.Job.Purpose > save.Routine
+		ctx = in.client().Committing(ctx, func() bool { return hasty || in.submitted.Load() > 0 })
+		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Hasty: hasty})
 	}
 	in.uploadBegan = time.Now()
 	in.uploading.Store(true)

@@ -48,8 +48,10 @@ func (in *saver) submit(ctx context.Context, job *save.Job) *submission {
 	s, outcome := &submission{done: make(chan struct{})}, make(chan save.Outcome, 1)
 	job.Then = func(o save.Outcome) { outcome <- o }
 	in.tell(func(m *save.Machine) { m.Submit(job) })
+	in.submitted.Add(1)
 	go func() {
 		defer close(s.done)
+		defer in.submitted.Add(-1)
 		for ended := ctx.Done(); ; {
 			select {
 			case s.outcome = <-outcome:

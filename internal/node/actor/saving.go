@@ -40,6 +40,8 @@ type saver struct {
 	mayLoad chan struct{}
 	// hurried is what [Instance.Hurry] has last been told, and uploading says that an Upload step is under way.
 	hurried, uploading atomic.Bool
+	// submitted counts the jobs of handovers and exits that have not ended.
+	submitted atomic.Int32
 	// keptCut is the sequence of the last cut that was begun, or 0 if that is neither spooled nor committed. committedCut is that of the last commit.
 	keptCut, committedCut atomic.Uint64
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.

@@ -32,6 +32,8 @@ const (
 	commitGrace = 300 * time.Millisecond
 	// A follower that has lagged counts as lagging for lagMemory, if it is sent nothing more.
 	lagMemory = 10 * time.Second
+	// A commit gives way to smaller ones that begin within the time which it would take at yieldRate.
+	yieldRate = 20e6
 	// No rate puts off the commit of over mostBacklog bytes, which a takeover would have to upload.
 	mostBacklog = 3 << 30
 	// Shrink is by how much pages are expected to be smaller once stored.

@@ -23,40 +23,54 @@ type Link struct {
 func NewLink(w *Window) *Link { return &Link{window: w} }
 
 // A ranker ranks the next transfer of a job.
-type ranker func(size int) Rank
+type ranker func(*Transfer)
 
 type rankerKey struct{}
 
 // InBackground gives the lowest rank to the transfers made under the result.
 func InBackground(ctx context.Context) context.Context {
-	return context.WithValue(ctx, rankerKey{}, ranker(func(int) Rank { return Background }))
+	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) { t.Rank = Background }))
 }
 
-// rankOf ranks a transfer by its job. One that has none, such as a page that an actor waits for, goes by its size.
-func rankOf(ctx context.Context, size int) Rank {
+// rank ranks a transfer by its job. One that has none, such as a page that an actor waits for, goes by its size.
+func (t *Transfer) rank(ctx context.Context) {
 	if rank, ok := ctx.Value(rankerKey{}).(ranker); ok {
-		return rank(size)
+		rank(t)
+	} else if t.Size >= narrowest/2 {
+		t.Rank = Large
 	}
-	if size < narrowest/2 {
-		return Small
-	}
-	return Large
 }
 
 // Enter implements [blob.Link].
 func (l *Link) Enter(ctx context.Context, size int) (grace time.Duration, leave func(blob.Result), err error) {
 	turn := make(chan time.Duration, 1)
-	t := &Transfer{Rank: rankOf(ctx, size), Size: max(size, 1), Start: func() { turn <- l.window.Grace() }}
+	t := &Transfer{Size: max(size, 1), Start: func() { turn <- l.window.Grace() }}
+	t.rank(ctx)
 	l.update(func() { l.window.Add(t) })
-	for wait := stuck; err == nil; {
+	var review <-chan time.Time
+	if t.Rank == Followed {
+		review = time.Tick(time.Second)
+	}
+	for stuckAt := time.After(stuck); err == nil; {
 		select {
+		case <-review: // Somebody may have begun to wait for its commit.
+			now := Transfer{Size: t.Size}
+			now.rank(ctx)
+			l.update(func() {
+				if now.Rank != t.Rank && l.window.Withdraw(t) {
+					t.Rank, t.Due = now.Rank, now.Due
+					l.window.Add(t)
+				}
+			})
 		case grace = <-turn:
 			began := time.Now()
 			return grace, func(result blob.Result) { l.leave(t, time.Since(began), result) }, nil
 		case <-ctx.Done():
 			err = context.Cause(ctx)
-		case <-time.After(wait):
+		case <-stuckAt:
+			var wait time.Duration
 			l.update(func() { wait = stuck - time.Since(l.succeeded) })
+			stuckAt = time.After(wait)
 			if wait <= 0 {
 				err = ErrOverloaded
 			}

@@ -109,10 +109,19 @@ func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, 
 // Captured is [Plan.Captured]. The cut's uploads must be made under the context that it returns.
 func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
 	c.s.update(func(now time.Time) { c.s.plan.Captured(now, c.a, size) })
-	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Rank {
+	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
-		return c.s.plan.Send(c.a, size)
+		t.Rank = c.s.plan.Send(c.a, t.Size)
+	}))
+}
+
+// Committing returns the context for the uploads of a provisional cut's commit. Awaited reports whether somebody waits for that, and must not block.
+func (c *Client) Committing(ctx context.Context, awaited func() bool) context.Context {
+	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) {
+		c.s.mu.Lock()
+		defer c.s.mu.Unlock()
+		c.s.plan.RankCommit(time.Now(), c.a, t, awaited())
 	}))
 }
 

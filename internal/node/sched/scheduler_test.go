@@ -3,12 +3,19 @@ package sched
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
+
+func rankOf(ctx context.Context, size int) Rank {
+	t := Transfer{Size: size}
+	t.rank(ctx)
+	return t.Rank
+}
 
 func TestASchedulerGrantsOnItsOwnClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -78,6 +85,29 @@ func TestALinkLetsSmallTransfersPassAndRefusesWhenStuck(t *testing.T) {
 		enter(ctx, 8<<20, nil, time.Second)
 		if l.PackSize() != narrowest/packsInWindow {
 			t.Errorf("packs of %d bytes after all was lost", l.PackSize())
+		}
+	})
+}
+
+func TestATransferThatGivesWayStopsDoingSoOnceItsCommitIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := NewLink(NewUploads())
+		var rank atomic.Int64
+		rank.Store(int64(Followed))
+		ctx := context.WithValue(t.Context(), rankerKey{}, ranker(func(t *Transfer) { t.Rank = Rank(rank.Load()) }))
+		if _, _, err := link.Enter(ctx, widest); err != nil {
+			t.Fatal(err)
+		}
+		var started atomic.Bool
+		go func() {
+			_, _, err := link.Enter(ctx, small)
+			started.Store(err == nil)
+		}()
+		time.Sleep(5 * time.Second)
+		early := started.Load()
+		rank.Store(int64(Large))
+		if time.Sleep(2 * time.Second); early || !started.Load() {
+			t.Errorf("it has started before: %v, and after: %v", early, started.Load())
 		}
 	})
 }

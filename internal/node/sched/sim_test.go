@@ -141,8 +141,9 @@ func (w *world) step() {
 }
 
 // transfer moves one pack, and reports whether it arrived in time.
-func (w *world) transfer(rank Rank, size int, done func(ok bool)) {
-	t := &Transfer{Rank: rank, Size: size}
+func (w *world) transfer(rank ranker, size int, done func(ok bool)) {
+	t := &Transfer{Size: size}
+	rank(t)
 	t.Start = func() {
 		limit := w.window.Grace() + 1500*time.Millisecond + seconds(float64(size)/(4<<20))
 		start := w.now
@@ -176,12 +177,12 @@ func (w *world) pump() {
 }
 
 // upload sends bytes as a packer does: eight packs at once, each tried six times.
-func (w *world) upload(bytes int, rank func(int) Rank, done func(ok bool)) {
+func (w *world) upload(bytes int, rank ranker, done func(ok bool)) {
 	flying, failed := 0, false
 	var more func()
 	var try func(size, attempt int)
 	try = func(size, attempt int) {
-		w.transfer(rank(size), size, func(ok bool) {
+		w.transfer(rank, size, func(ok bool) {
 			if !ok && attempt < 6 && !failed {
 				try(size, attempt+1)
 				return
@@ -275,7 +276,7 @@ func (p *program) grant(job Job) {
 	case job.Kind == Compact:
 		const moved = 16 << 20
 		p.compacting.add(1)
-		p.upload(moved, func(int) Rank { return Background }, func(bool) {
+		p.upload(moved, func(t *Transfer) { t.Rank = Background }, func(bool) {
 			p.compacting.add(-1)
 			p.compactions++
 			p.plan.Finish(p.actor, Compact, moved)
@@ -322,7 +323,7 @@ func (p *program) cut(done func()) {
 		}
 		p.plan.Captured(p.now, p.actor, size)
 		p.step()
-		p.upload(int(size), func(n int) Rank { return p.plan.Send(p.actor, n) }, func(ok bool) {
+		p.upload(int(size), func(t *Transfer) { t.Rank = p.plan.Send(p.actor, t.Size) }, func(ok bool) {
 			p.world.after(p.latency, func() { finish(ok) })
 		})
 	})

@@ -50,6 +50,21 @@ type commit struct {
 	// free says that it is for a move, or the first, and so outside the budget. Otherwise it has paid so much.
 	free bool
 	paid float64
+	// size is the bytes that it is expected to store.
+	size uint64
+}
+
+// RankCommit ranks a transfer of an actor's commit of a provisional cut. While the follower has that cut, it gives way to cuts that are
+// nowhere else. Such commits go one by one, small ones first. If they shared a slow link, a takeover would have to upload all of each.
+func (p *Plan) RankCommit(now time.Time, a *Actor, t *Transfer, awaited bool) {
+	switch c := a.commit; {
+	case c.size <= small:
+		t.Rank = Small
+	case awaited || a.asked || !a.followed || a.Lags(now):
+		t.Rank, t.Due = Large, time.Time{}
+	default:
+		t.Rank, t.Due = Followed, c.began.Add(time.Duration(float64(c.size)/yieldRate*float64(time.Second)))
+	}
 }
 
 // Followed says whether an actor's cuts can go to a follower.
@@ -211,12 +226,12 @@ func (a *Actor) deposit(lendable float64) float64 {
 
 // awaitsCommit reports whether the actor has a provisional cut that could be committed. A request takes a cut of its own.
 func (a *Actor) awaitsCommit() bool {
-	return a.ahead && a.followed && !a.declined && a.commit == nil && a.phase == waiting && !(a.asked && a.funded())
+	return a.ahead && a.followed && !a.declined && a.commit == nil && a.phase == waiting && (!a.asked || !a.funded())
 }
 
 // beginCommit reports whether the commit of the newest cut is paid for, and if so begins it.
 func (a *Actor) beginCommit(now time.Time, b *budget) bool {
-	c := &commit{cut: a.saved, began: now, free: a.first}
+	c := &commit{cut: a.saved, began: now, free: a.first, size: a.lacked}
 	if !c.free {
 		if a.credit < a.deposit(b.lendable(&a.account)) {
 			return false

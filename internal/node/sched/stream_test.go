@@ -29,6 +29,10 @@ type streamer struct {
 	// refuses has its follower take no cut. mostLacked is the most that a commit of a provisional cut has stored.
 	refuses    bool
 	mostLacked uint64
+	// filled says that only its next cut has its load, and storedAt is when that one was committed.
+	filled   bool
+	fill     float64
+	storedAt time.Time
 }
 
 func (w *world) addStreamer(l load) *streamer {
@@ -41,7 +45,7 @@ func (s *streamer) noteAge() { s.worst = max(s.worst, s.now.Sub(later(s.held, s.
 
 func (s *streamer) behind(o Outcome) Outcome {
 	if o.Ahead = s.spooled.After(s.held); o.Ahead {
-		o.Backlog = uint64(s.load.after(s.spooled.Sub(s.held)))
+		o.Backlog = uint64(s.fill + s.load.after(s.spooled.Sub(s.held)))
 	}
 	return o
 }
@@ -59,6 +63,9 @@ func (s *streamer) grant(job Job) {
 		at := s.now
 		s.world.after(s.cutTime+seconds(size/1e9), func() {
 			s.spooled, s.streamed, s.cuts = at, s.streamed+size, s.cuts+1
+			if s.filled {
+				s.filled, s.fill, s.load = false, size, steady(1e3)
+			}
 			s.plan.Captured(s.now, s.actor, uint64(size))
 			s.deliver(at, size)
 			s.end(s.behind(Outcome{Provisional: true, Committing: !job.Provisional, Stored: uint64(size), Pause: s.cutTime}))
@@ -86,9 +93,12 @@ func (s *streamer) deliver(at time.Time, size float64) {
 func (s *streamer) commitNewest() {
 	at, size := s.spooled, s.behind(Outcome{}).Backlog
 	s.mostLacked = max(s.mostLacked, size)
-	s.upload(int(size), func(int) Rank { return Large }, func(ok bool) {
+	s.upload(int(size), func(t *Transfer) { s.plan.RankCommit(s.now, s.actor, t, false) }, func(ok bool) {
 		if ok {
 			s.commit(at, nil, 0)
+			if s.fill > 0 {
+				s.fill, s.storedAt = 0, s.now
+			}
 		}
 		s.plan.Committed(s.now, s.actor, s.behind(Outcome{Committed: ok, Failed: !ok, Stored: size}))
 		s.step()
@@ -392,5 +402,33 @@ func TestARequestWaitsAMinuteAtMostForTheDebtOfTheLast(t *testing.T) {
 	}
 	if w.run(requestRest); len(p.answers) != 2 || p.answers[1] < requestRest/2 {
 		t.Errorf("the requests took %v", p.answers)
+	}
+}
+
+// Nine actors have filled their memory, and the store takes 20 MB/s.
+func TestOnASlowLinkFollowedCommitsEndOneByOneAndAfterAFirstCut(t *testing.T) {
+	w := newWorld(1, reference(100*budgetRate))
+	var all []*streamer
+	for range 9 {
+		all = append(all, w.addStreamer(steady(1e3)))
+	}
+	w.follow(time.Minute, all...)
+	w.rate = 20e6
+	began := w.now
+	for i, s := range all {
+		s.load = load{First: 200e6 + 20e6*float64(i), Curve: [][2]float64{{0.1, 1e9}}}
+		s.actor.size, s.filled = 1e9, true
+	}
+	w.run(3 * time.Second)
+	fresh := w.start(load{First: 100e6, Curve: [][2]float64{{1, 1e3}}}, automatic)
+	w.run(4 * time.Minute)
+	var mean time.Duration
+	for _, s := range all {
+		mean += s.storedAt.Sub(began) / time.Duration(len(all))
+	}
+	first := fresh.firstSaved.Sub(fresh.started)
+	t.Logf("they are committed after %v on average, and a new actor after %v", mean, first)
+	if mean < 0 || mean > 90*time.Second || first < 0 || first > 15*time.Second {
+		t.Error("that is too late")
 	}
 }

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -12,6 +13,8 @@ type Rank int
 const (
 	Small Rank = iota
 	Large
+	// Followed is for large commits of cuts that a follower has.
+	Followed
 	Background
 	ranks
 )
@@ -20,6 +23,8 @@ const (
 type Transfer struct {
 	Rank Rank
 	Size int
+	// Due orders the transfers of a rank. Those that have the same take turns.
+	Due time.Time
 	// Start is for the window's driver.
 	Start func()
 }
@@ -55,7 +60,10 @@ func (w *Window) PackSize() int { return int(w.size) / packsInWindow }
 func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
 
 // Add queues a transfer.
-func (w *Window) Add(t *Transfer) { w.waiting[t.Rank] = append(w.waiting[t.Rank], t) }
+func (w *Window) Add(t *Transfer) {
+	queue := w.waiting[t.Rank]
+	w.waiting[t.Rank] = slices.Insert(queue, sort.Search(len(queue), func(i int) bool { return queue[i].Due.After(t.Due) }), t)
+}
 
 // Withdraw takes a transfer out of the queue, and returns false if it has started.
 func (w *Window) Withdraw(t *Transfer) bool {
@@ -75,7 +83,7 @@ func (w *Window) Next() *Transfer {
 		}
 		t, used := queue[0], w.flying[Small]
 		if t.Rank != Small {
-			used += w.flying[Large] + w.flying[Background]
+			used += w.flying[Large] + w.flying[Followed] + w.flying[Background]
 		}
 		if w.flying[rank] == 0 || !ahead && used+t.Size <= int(w.size) {
 			w.waiting[rank], w.flying[rank] = queue[1:], w.flying[rank]+t.Size
