@@ -29,6 +29,8 @@ var burstyBugs = map[string][]Bug{
 		}}},
 		{"unheard-takes-calls", judge.Fenced, history.Plain, times(6, "hot-unheard"), []Edit{{
 			"internal/node/worker/steps.go", "case life.Hear:\n\t\tres.Err", "if s.Unheard && res.Err == nil { l.startConnections(r, s.Head); l.publish(r, s.Head) }\ncase life.Hear: res.Err",
+		}, {
+			"internal/node/life/adopt.go", "a.become(Unheard)", "a.become(Unheard); a.node.reply(Reply{Order: a.order})",
 		}}},
 	},
 	"firstSendsWait": {

@@ -40,7 +40,7 @@ type temper struct {
 	interval time.Duration
 }
 
-const never = -time.Second
+const never, burstySaves = -time.Second, time.Minute
 
 var (
 	idle    = temper{64, 1, 200, 5, 0, 5 * time.Second}
@@ -213,7 +213,8 @@ func (a *actor) clientsOfKind(n int, stretch time.Duration) []func(context.Conte
 
 func loops(list ...func(context.Context)) []func(context.Context) { return list }
 
-// saved reports whether all that the actor did up to a time is known to be saved. Precondition: r.mu is held.
+// saved reports whether all that the actor did up to a time is known to be saved. Between episodes a bursty one may lag by burstySaves.
+// Precondition: r.mu is held.
 func (a *actor) saved(since time.Duration) bool {
 	switch a.Kind {
 	case history.DurableReplies:
@@ -221,6 +222,9 @@ func (a *actor) saved(since time.Duration) bool {
 	case history.SelfSaving:
 		return last(a.Claims).Start > since
 	default:
+		if a.Bursty && !a.r.ending && len(a.Acks) > 0 { // A checkpoint after each episode would leave no follower far ahead of the store.
+			since -= burstySaves
+		}
 		return last(a.Acks).Start > since
 	}
 }

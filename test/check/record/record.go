@@ -78,8 +78,10 @@ type Recorder struct {
 	// pace stretches the clients' rests, so that many actors do not swamp the checker.
 	pace time.Duration
 
-	mu sync.Mutex // guards h, and what the actors point to in it
+	mu sync.Mutex // guards h and ending, and what the actors point to in it
 	h  *history.History
+	// ending says that the last fault is over.
+	ending bool
 
 	// recoveries counts those of the store that have begun.
 	recoveries atomic.Int64
@@ -167,7 +169,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 			})
 		})
 	}
-	for _, step := range []Source{settle, pin, source, settle, verify} {
+	for _, step := range []Source{settle, pin, source, settleAtEnd, verify} {
 		if err == nil {
 			err = step(ctx, r)
 		}
@@ -323,6 +325,11 @@ func (r *Recorder) Saved(ctx context.Context, since time.Duration) error {
 		saves.Wait()
 		return r.lagging("cannot be saved", saved)
 	})
+}
+
+func settleAtEnd(ctx context.Context, r *Recorder) error {
+	r.note(0, func(history.Span) { r.ending = true })
+	return r.Settle(ctx)
 }
 
 func settle(ctx context.Context, r *Recorder) error { return r.Settle(ctx) }
