@@ -7,11 +7,9 @@ unset HTTP_PROXY HTTPS_PROXY http_proxy https_proxy # Nothing here leaves the sc
 
 daemon() { "${@:2}" &>"$work/$1.log" & disown; }
 
-# start_kubernetes N reaches the Services through that node.
 start_kubernetes() {
   local token key=$work/key.pem cert=$work/cert.pem
   connect_machines 10.0.2.1
-  ip route add 10.96.0.0/24 via "10.0.2.$1"
   echo 'nameserver 10.0.2.1' >"$work/resolv.conf"
   mount --bind "$work/resolv.conf" /etc/resolv.conf
   openssl req -x509 -newkey rsa:2048 -nodes -keyout "$key" -out "$cert" -subj /CN=test -addext subjectAltName=IP:10.0.2.1,IP:10.96.0.1 2>/dev/null
@@ -52,20 +50,24 @@ add_node() {
 }
 
 # add_native_node N LABELS joins one in namespaces, as emulation is too slow for three stores and three controllers.
+# The caller reaches the Services through the last of these.
 add_native_node() {
-  mkdir -p "$work"/native/{root,upper,work}
+  local dir=$work/native-$1
+  mkdir -p "$dir"/{root,upper,work,lib} "$work/volumes"
+  cp -al "$work/tests" "$dir/mnt"
+  (cd "$work/tests" && find containerd -maxdepth 2 -name '*.db' -exec cp --remove-destination {} "$dir/mnt/{}" \;)
   # shellcheck disable=SC2016 # The inner shell expands them.
   unshare --mount --net --uts --ipc bash -ec '
     images=$1 work=$2 n=$3
-    ip link add eth0 type veth peer name native netns 1
-    nsenter --net=/proc/1/ns/net ip link set native master machines up
+    ip link add eth0 type veth peer name "native-$n" netns 1
+    nsenter --net=/proc/1/ns/net ip link set "native-$n" master machines up
     ip address add "10.0.2.$n/24" dev eth0; ip link set eth0 up; ip link set lo up
-    cd "$work/native"
+    cd "$work/native-$n"
     mount -t overlay -o "lowerdir=$images/root,upperdir=upper,workdir=work" root root
     cd root
     cp "$KUBECONFIG" etc/kubeconfig
-    mount --bind "$work/tests" mnt; mount --rbind /dev dev; mount -t tmpfs run run; mount -t proc proc proc; mount -t sysfs -o ro sys sys
-    mkdir -p "$work"/tests/{srv,lib}; mount --bind "$work/tests/srv" srv; mount --bind "$work/tests/lib" var/lib
+    mount --bind ../mnt mnt; mount --rbind /dev dev; mount -t tmpfs run run; mount -t proc proc proc; mount -t sysfs -o ro sys sys
+    mount --bind "$work/volumes" srv; mount --bind ../lib var/lib
     findmnt -rn -R /sys/fs/cgroup -o TARGET | while read -r dir; do mount --bind -o ro "$dir" ".$dir"; done
     # Only the settings of its own network can be written. The kubelet is shown what it would set of the others.
     mount --bind proc/sys/net proc/sys/net; mount --rbind proc/sys proc/sys; mount -o remount,bind,ro proc/sys
@@ -74,13 +76,14 @@ add_native_node() {
     done
     pivot_root . media; export PATH=/usr/sbin:/usr/bin; hash -r; cd /; umount -l /media; mount --make-rshared /
     exec /mnt/node.sh "${@:3}" native' bash "$images" "$work" "$@"
+  ip route replace 10.96.0.0/24 via "10.0.2.$1"
   await_node "$1"
 }
 
-# add_volumes N COUNT offers directories of that node to claims.
+# add_volumes COUNT offers claims directories that every native node has.
 add_volumes() {
-  for i in $(seq "$2"); do
-    jq -n --arg name "volume-$1-$i" '{apiVersion: "v1", kind: "PersistentVolume", metadata: {$name},
+  for i in $(seq "$1"); do
+    jq -n --arg name "volume-$i" '{apiVersion: "v1", kind: "PersistentVolume", metadata: {$name},
       spec: {capacity: {storage: "1Ti"}, accessModes: ["ReadWriteOnce"], hostPath: {path: "/srv/\($name)", type: "DirectoryOrCreate"}}}'
   done | kubectl create -f - >/dev/null
 }

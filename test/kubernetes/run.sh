@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: run.sh [s3]
-# Installs the chart on a real Kubernetes whose workers' nodes are emulated. Under self-checking agents and open connections it replaces every worker's node,
+# Installs the chart on a real Kubernetes whose workers' nodes are emulated. Under self-checking agents and open connections it replaces every node,
 # kills a worker's container and process, upgrades the chart and powers a node off. With s3, the bucket is outside Kubernetes.
 # STET_KUBERNETES names the directory that keeps the nodes' image for a week, and the last run's logs.
 # shellcheck source-path=SCRIPTDIR
@@ -14,7 +14,7 @@ if (($$ != 1)); then
   mkdir -p "$work/lib"
   test/kubernetes/build.sh "$images"
   cp bin/stet "$work"
-  trap 'rm -rf "$work"/{tests.disk,tests/{containerd,lib,srv,kubelet,kube-proxy},native,stet,etcd,s3}' EXIT
+  trap 'rm -rf "$work"/{tests,tests.disk,native-*/{mnt/containerd,mnt/kubelet,mnt/kube-proxy,lib,upper},volumes,stet,etcd,s3}' EXIT
   unshare --net --pid --mount-proc --fork --kill-child "$self" "$@" # Its end is that of all that it has started.
   exit
 fi
@@ -149,11 +149,11 @@ has_no_pods() { [[ -z $(kubectl get pods -o name) ]]; }
 
 trap '(($? == 0)) || explain' EXIT
 step "boot three nodes"
-start_kubernetes 11
+start_kubernetes
 kubectl create namespace stet >/dev/null
 for n in 12 13; do boot $n; done
 if [[ ${1:-} == s3 ]]; then start_bucket; fi
-add_volumes 11 6
+add_volumes 6
 add_worker 12 &
 add_worker 13 &
 add_native_node 11 topology.kubernetes.io/zone=zone-1
@@ -183,9 +183,9 @@ lost_nothing
 has talker ".epoch == $epoch" || fail "the talker was restored"
 
 step "taint node-$host as Karpenter does"
-kubectl taint "node/node-$host" karpenter.sh/disrupted:NoSchedule >/dev/null
+kubectl taint node "node-$host" karpenter.sh/disrupted:NoSchedule >/dev/null
 within 600 worker_is "$host" '.state == "drained"'
-kubectl taint "node/node-$host" karpenter.sh/disrupted- >/dev/null
+kubectl taint node "node-$host" karpenter.sh/disrupted- >/dev/null
 await_worker "$host"
 lost_nothing
 
@@ -201,6 +201,12 @@ lost_no_work
 connect # The gateway and the egress node are new.
 lost_nothing
 
+step "replace the node of the other roles"
+add_native_node 16 topology.kubernetes.io/zone=zone-1
+kubectl drain node-11 --delete-emptydir-data --timeout 15m &>>"$work/drain.log"
+kubectl rollout status statefulset --timeout 10m >>"$work/helm.log"
+lost_no_work
+
 host=$(host_of agent-1)
 step "power node-$host off"
 saved=$(stet checkpoint agent-1 -o json | jq .generation)
@@ -211,15 +217,25 @@ are_whole
 kubectl delete "node/node-$host" >/dev/null
 within 120 worker_is "$host" '. == null'
 
+last=$((14 + 15 - host))
+step "kill the process of node-$last's worker"
+before=$(on $last pgrep -f "'^/stet/stet worker'")
+stet inspect talker -o json
+on $last kill -KILL "$before"
+within 120 on $last "pgrep -f '^/stet/stet worker' | grep -qvx $before"
+await_worker $last
+are_whole
+stet inspect talker -o json; kubectl logs $(worker_pod $last) --tail 20
+
 step "uninstall the chart"
 for actor in "${agents[@]}" talker; do stet suspend "$actor" >/dev/null; done
 helm uninstall stet >>"$work/helm.log"
 within 600 has_no_pods
-on $((14 + 15 - host)) '! pgrep -a stet' || fail "a process is left"
+on $last '! pgrep -a stet' || fail "a process is left"
 
 step "install it again"
 helm install "${chart[@]}" >>"$work/helm.log"
-await_worker $((14 + 15 - host))
+await_worker $last
 for agent in "${agents[@]}"; do stet resume "$agent" >/dev/null; done
 are_whole
 step PASS

@@ -32,7 +32,9 @@ spec:
     metadata:
       labels: {{- include "stet.labels" $self | nindent 8 }}
         stet.run/named: "true"
-      annotations: {stet.run/hosts: {{ join " " .hosts | quote }}}
+      annotations:
+        stet.run/hosts: {{ join " " .hosts | quote }}
+        cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes: run,tmp,data,anchors
     spec:
       {{- include "stet.placement" $self | nindent 6 }}
       serviceAccountName: {{ $.Release.Name }}-{{ .role }}
