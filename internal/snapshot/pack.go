@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 const (
@@ -36,6 +37,8 @@ type packer struct {
 	uploads *errgroup.Group
 	newKey  func() string
 	beside  func(context.Context, string, []byte)
+	// source is where the frames are read that are being repacked.
+	source *packstore.Store
 
 	mu     sync.Mutex      // guards the fields below
 	key    string          // of the open pack, or empty

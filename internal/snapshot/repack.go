@@ -56,6 +56,9 @@ func (p *packer) repack(x format.Index, deadPercent int) (relocation, error) {
 			r.live |= e.Mask()
 		}
 	}
+	source, done := p.repo.Packs.Prefetch(p.ctx, x)
+	defer done()
+	p.source = source
 	var work errgroup.Group
 	work.SetLimit(max(parallelFrames, runtime.GOMAXPROCS(0)/2))
 	for _, name := range names {
@@ -99,7 +102,7 @@ func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated, deadPerc
 func (p *packer) copyFrame(r *relocated) error {
 	buffer := format.FrameBuffers.Get()
 	defer format.FrameBuffers.Put(buffer)
-	stored, err := p.repo.Packs.Read(p.ctx, r.from.Ref, buffer[:])
+	stored, err := p.source.Read(p.ctx, r.from.Ref, buffer[:])
 	if err != nil {
 		return err
 	}
@@ -116,7 +119,7 @@ func (p *packer) mergeFrames(batch []*relocated) error {
 	defer format.FrameBuffers.Put(scratch)
 	to, merged := &format.Frame{}, plain[:0]
 	for _, r := range batch {
-		content, err := p.repo.Packs.Read(p.ctx, r.from.Ref, stored[:])
+		content, err := p.source.Read(p.ctx, r.from.Ref, stored[:])
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func bill(b *testing.B, c *localtest.Cluster) map[string]float64 {
 // BenchmarkTheBillOfS3 counts what a cluster asks of a cloud's S3 in each minute, with a few agents of one pace on one of its three workers.
 // With -old it measures that release.
 func BenchmarkTheBillOfS3(b *testing.B) {
-	const settle, window = 70 * time.Second, 4 * time.Minute
+	const settle, window = 5 * time.Minute, 6 * time.Minute // Compaction begins only after some minutes.
 	l, err := workloads.Find("c")
 	must(b, err)
 	for _, pace := range []struct {

@@ -1,0 +1,47 @@
+package packstore
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
+)
+
+// Prefetch is for one who is about to read the frames of x one by one, which would take a request for each. It fetches those that
+// the spool lacks in a few requests, to a cache beside the spool, and returns a store that reads that cache until done is called.
+// A store without a spool has no disk, and returns itself. See journal/followers-on-s3.md.
+func (ps *Store) Prefetch(ctx context.Context, x format.Index) (_ *Store, done func()) {
+	var stored format.Extents
+	for _, space := range x {
+		for _, e := range space {
+			if ps.spool != nil && e.Frame.Stored() && !ps.spool.has(e.Frame.Key) {
+				stored = append(stored, e)
+			}
+		}
+	}
+	if len(stored) == 0 {
+		return ps, func() {}
+	}
+	dir := filepath.Join(filepath.Dir(ps.spool.dir), "prefetched")
+	_ = os.Mkdir(dir, 0o700) // A worker that has crashed may have left it.
+	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
+	group.SetLimit(parallelReads)
+	for batch := range spans(stored) {
+		group.Go(func() error {
+			return ps.fetchSpan(ctx, batch, func(span []byte) error { return writePack(dir, batch[0].Frame.Key, span, batch[0].Frame.Offset) })
+		})
+	}
+	_ = group.Wait() // Whatever a cache lacks is read from the bucket, which then reports what is wrong.
+	return ps.WithCache(dir), func() { _ = os.RemoveAll(dir) }
+}
+
+func (s *Spool) has(key string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, has := s.packs[key]
+	return has
+}
