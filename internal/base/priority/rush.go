@@ -1,9 +1,11 @@
 package priority
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,9 @@ const spurt, breather = 40 * time.Millisecond, 8 * time.Millisecond
 
 // With fewer processors than this, real-time threads soon hold them all.
 const fewestCPUs = 4
+
+// The real-time priorities of the threads in a rush, and of those that it needs to end.
+const inRush, aboveRush = 1, 2
 
 var raised atomic.Bool
 
@@ -41,7 +46,7 @@ func Rush() (done func(), granted bool) {
 	defer rush.Unlock()
 	if rush.users++; rush.users == 1 {
 		rush.over = make(chan struct{})
-		rush.granted = setPolicy(unix.SCHED_RR, 1) == nil
+		rush.granted = setPolicy(unix.SCHED_RR, inRush) == nil
 		go breathe(rush.over)
 	}
 	return sync.OnceFunc(func() {
@@ -100,19 +105,57 @@ func GiveWay() {
 // Preempt is a rush without end or breather, for a process that only ever works for moments.
 func Preempt() {
 	if runtime.NumCPU() >= fewestCPUs {
-		_ = setPolicy(unix.SCHED_RR, 1) // A refusal only changes who waits.
+		_ = setPolicy(unix.SCHED_RR, inRush) // A refusal only changes who waits.
 	}
 }
 
 func queue() { _ = setPolicy(unix.SCHED_NORMAL, 0) } // Anyone may give up a favour.
 
-// setPolicy keeps each thread's nice value.
+// setPolicy gives every thread a policy.
 func setPolicy(policy, priority uint32) error {
-	return eachThread(func(tid int) error {
-		level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
-		if err != nil {
-			return err
+	return switchThreads(func(tid int) error {
+		if tid == monitor() && policy == unix.SCHED_RR {
+			return setThread(tid, policy, aboveRush)
 		}
-		return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
+		return setThread(tid, policy, priority)
 	})
+}
+
+// monitor returns the thread with which Go preempts goroutines, or 0. Among equals it would wait 100 ms for each turn, and so
+// would the goroutine that ends a rush. It is the first that the runtime starts, and the kernel lists threads by their age.
+var monitor = sync.OnceValue(func() (tid int) {
+	threads, err := os.Open("/proc/self/task")
+	if err != nil {
+		return 0
+	}
+	defer threads.Close()
+	if oldest, _ := threads.Readdirnames(2); len(oldest) == 2 {
+		tid, _ = strconv.Atoi(oldest[1])
+	}
+	return tid
+})
+
+// switchThreads calls set for every thread. The calling one outranks a rush meanwhile, and comes last. Were it ever ordinary while
+// others are not, they could keep it from every processor, and the rush would not end. See journal/bugs/a-rush-that-cannot-end.md.
+func switchThreads(set func(tid int) error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	self := unix.Gettid()
+	_ = setThread(self, unix.SCHED_RR, aboveRush) // Where that is refused, so is a rush.
+	err := eachThread(func(tid int) error {
+		if tid == self {
+			return nil
+		}
+		return set(tid)
+	})
+	return errors.Join(err, set(self))
+}
+
+// setThread keeps the thread's nice value.
+func setThread(tid int, policy, priority uint32) error {
+	level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
+	if err != nil {
+		return err
+	}
+	return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
 }
