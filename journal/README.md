@@ -71,6 +71,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Images lie under the volume, as blocks](images.md)
 - [Applying layers](image-layers.md)
 - [Images as under Docker](images-as-under-docker.md)
+- [Template builds](template-builds.md)
 
 ## Snapshots and their cadence
 

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
@@ -69,5 +71,42 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 	}
 	if !whole(put("")) {
 		t.Error("the image cannot be stored again")
+	}
+}
+
+func TestAnEncryptedImageOpensForItsActorsAndTheirForksAfterAChangeOfKey(t *testing.T) {
+	bucket, first, second := blobtest.NewMemory(), keyring.NewKey(0), keyring.NewKey(1)
+	using := func(keys ...keyring.Key) (*Repo, *keyring.Cluster) {
+		cluster := keyring.NewCluster(keys...)
+		must(t, cluster.Use(keys[len(keys)-1].ID()))
+		return NewRepo(bucket).WithKeys(cluster), cluster
+	}
+	before, _ := using(first)
+	during, _ := using(first, second)
+	after, cluster := using(second)
+	for _, entering := range []*Repo{before, during} { // The second import has begun before the change, and ends after it.
+		m := images.Image{ID: format.NewID(), Build: format.NewBuild(""), Config: spec.ImageConfig{Env: []string{"KEY=secret"}}}
+		keys, ring, err := before.Images.NewKeys(m.Build)
+		must(t, err)
+		must(t, before.WithRing(ring).PutBuild(bg, "t", m, page.Change{Space: "s", Written: span(0, 1), Data: pages{0: 1}}))
+		_, err = entering.Images.EnterWith(bg, "t", m.ID, m.Build, keys)
+		if must(t, err); entering == before {
+			must(t, during.RewrapTemplates(bg))
+		}
+		e, err := after.Images.Get(bg, "t", m.ID)
+		must(t, err)
+		actor, err := cluster.IssueOn("a", images.BuildPrefix(m.Build), e.Keys)
+		must(t, err)
+		fork, err := cluster.Fork("b", "a", actor, nil)
+		must(t, err)
+		for id, keys := range map[string]keyring.Wrapped{"a": actor, "b": fork, "stranger": cluster.Issue("stranger")} {
+			ring, err := cluster.Ring(id, keys)
+			must(t, err)
+			_, descriptionErr := after.Images.WithRing(ring).Build(bg, m.Build)
+			_, blocksErr := after.Packs.WithRing(ring).Open(bg, e.Manifest)
+			if opens := id != "stranger"; (descriptionErr == nil) != opens || (blocksErr == nil) != opens || len(e.Config.Env) > 0 {
+				t.Errorf("%s gets %v and %v, and the entry shows %q", id, descriptionErr, blocksErr, e.Config.Env)
+			}
+		}
 	}
 }

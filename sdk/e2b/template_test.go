@@ -41,6 +41,10 @@ func testTemplateBuilds(c *localtest.Cluster, u user) {
 
 	var offer struct{ URL string }
 	check(u.t, json.Unmarshal([]byte(u.want("GET /templates/my/files/abc", "", 201, `"present":false`)), &offer))
+	behindGateway := u
+	behindGateway.header = map[string]string{"X-Forwarded-Proto": "https"}
+	domain := u.create("").box.Domain
+	behindGateway.want("GET http://api."+domain+"/templates/my/files/abc", "", 201, `"url":"https://api.`+domain+"/uploads/abc?")
 	keyless := user{t: u.t, web: u.web}
 	keyless.want("PUT "+strings.Replace(offer.URL, "/abc?", "/abd?", 1), files.String(), 401, "not valid")
 	keyless.want("PUT "+offer.URL, files.String()[:files.Len()-4], 400, "archive")
@@ -57,6 +61,7 @@ func testTemplateBuilds(c *localtest.Cluster, u user) {
 	}
 	u.want("GET /templates/aliases/my", "", 200, `"templateID":"my"`)
 	u.want("POST /templates/tags", `{"target":"my:default","tags":["prod"]}`, 201, "")
+	u.want("POST /templates/tags", `{"target":"my","tags":[":prod"]}`, 400, "invalid")
 	box := u.create(`{"templateID":"my:prod"}`)
 	box.want("GET /sandboxes/{id}", "", 200, `"memoryMB":512`)
 	box.login("echo $(id -un) $HOME $A $(cat up /home/user/app/note) $(stat -c %U /home/user/app/note)", nil).want("ada /home/ada b c started copied user\nexit status 0")

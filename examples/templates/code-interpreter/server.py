@@ -103,10 +103,13 @@ def find(name: str | None, language: str | None = None) -> Context:
     """Returns the context with an id, or else a language's own."""
     if name and name not in contexts:
         raise Refusal(404, f"no context has the id {name}")
+    if name:
+        return contexts[name]
+    language = language or "python"
     with defaults_lock:
-        if not name and defaults.get(language := language or "python") not in contexts.values():
+        if defaults.get(language) not in contexts.values():
             defaults[language] = create(language)
-        return contexts[name] if name else defaults[language or "python"]
+        return defaults[language]
 
 
 class Handler(BaseHTTPRequestHandler):

@@ -48,7 +48,7 @@ func piped(write func(io.Writer) error, read func(io.Reader) error) error {
 		return cmp.Or(first, err)
 	default:
 		r.CloseWithError(cmp.Or(err, io.ErrClosedPipe))
-		<-written
+		<-written //nolint:errcheck // It follows from the first.
 		return err
 	}
 }

@@ -113,9 +113,14 @@ func (s *Service) Resolve(ctx context.Context, reference string) (*v1.Template, 
 	return nil, cmp.Or(err, errNoTemplate(name+":"+wanted))
 }
 
-// Tagged returns the reference of a template for each image that one names, by its tenant and id.
-func (s *Service) Tagged(ctx context.Context) (map[[2]string]string, error) {
-	records, err := s.config.Store.All(ctx, templates.Tags)
+// Tagged returns the reference of a template for each image that one names, by its tenant and id. It covers the caller's tenant, or all.
+func (s *Service) Tagged(ctx context.Context, all bool) (_ map[[2]string]string, err error) {
+	var records []templates.Record
+	if all {
+		records, err = s.config.Store.All(ctx, templates.Tags)
+	} else {
+		records, err = s.config.Store.List(ctx, templates.Tags, caller.Tenant(ctx))
+	}
 	tagged := map[[2]string]string{}
 	for i := 0; i < len(records) && err == nil; i++ {
 		var tags []*v1.Template

@@ -149,9 +149,6 @@ func (t tenant) assignTags(r *http.Request) (reply, error) {
 	if err := decode(r, &options); err != nil {
 		return reply{}, err
 	}
-	for i, tag := range options.Tags { // Each may have the template's name before it.
-		options.Tags[i] = tag[strings.LastIndexByte(tag, ':')+1:]
-	}
 	tagged, err := t.stet.TagTemplate(r.Context(), ownReference(options.Target), ownTags(options.Tags)...)
 	return reply{status: http.StatusCreated, body: map[string]any{"buildID": tagged.GetBuild(), "tags": options.Tags}}, err
 }

@@ -32,7 +32,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
-// An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
+// An image is collected once no actor or template has had it for keepImages, which is looked at every collectEvery.
 const keepImages, collectEvery = time.Hour, 10 * time.Minute
 
 // An imageService keeps tenants' images.
@@ -176,7 +176,7 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	if err != nil {
 		return nil, err
 	}
-	users, err := svc.imageUsers(ctx)
+	users, err := svc.imageUsers(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -189,8 +189,9 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	return wire.Image(e), err
 }
 
-// imageUsers names an actor or a template for each build that has one. It leaves out none that was on record before the call.
-func (svc imageService) imageUsers(ctx context.Context) (users map[string]string, err error) {
+// imageUsers names an actor or a template for each build that has one. It leaves out none that was on record before the call,
+// but looks only at the caller's templates unless it is asked for all.
+func (svc imageService) imageUsers(ctx context.Context, all bool) (users map[string]string, err error) {
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
 		return nil, err
 	}
@@ -203,7 +204,7 @@ func (svc imageService) imageUsers(ctx context.Context) (users map[string]string
 	if err != nil {
 		return nil, err
 	}
-	tagged, err := svc.templates.Tagged(ctx)
+	tagged, err := svc.templates.Tagged(ctx, all)
 	for image, template := range tagged {
 		e, err := svc.repo.Images.Get(ctx, image[0], image[1])
 		if err != nil && !errors.Is(err, heads.ErrNotFound) {
@@ -263,8 +264,9 @@ func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) (keyri
 
 // collectImages runs until the term ends.
 func (svc imageService) collectImages() {
+	users := func(ctx context.Context) (map[string]string, error) { return svc.imageUsers(ctx, true) }
 	for seen := (images.Sightings{}); timers.Sleep(svc.term.Context(), collectEvery) == nil; {
-		if err := svc.repo.Images.Collect(svc.term.Context(), seen, keepImages, svc.imageUsers); err != nil && svc.term.Context().Err() == nil {
+		if err := svc.repo.Images.Collect(svc.term.Context(), seen, keepImages, users); err != nil && svc.term.Context().Err() == nil {
 			slog.Warn("the collection of images is put off", "error", err)
 		}
 	}

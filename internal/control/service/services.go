@@ -147,7 +147,7 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
 	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
-	mux.Handle(api.NewTemplateServiceHandler(s.calls.imageService.templates, options))
+	mux.Handle(api.NewTemplateServiceHandler(s.calls.templates, options))
 	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
 	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(s.term.Members), options))
 	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))

@@ -91,8 +91,9 @@ func (c *Catalog) EnterWith(ctx context.Context, tenant, id, build string, keys 
 		return Entry{}, err
 	}
 	m, err := c.WithRing(ring).Build(ctx, build)
-	if ring != nil {
+	if ring != nil && err == nil { // The cluster's key may have changed during the import.
 		m.Config = spec.ImageConfig{}
+		keys, err = c.packs.Cluster().Rewrap(BuildPrefix(build), keys)
 	}
 	m.ID, m.Build = id, build // Its builder must not have another's entered, or deleted.
 	for err == nil {

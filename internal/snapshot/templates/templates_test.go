@@ -43,7 +43,8 @@ func has(t *testing.T, s *Store, kind Kind, name, content string) bool {
 func TestRecordsAndFilesNeedTheClustersKeyAndOutliveItsChange(t *testing.T) {
 	bucket, first, second, secret := blobtest.NewMemory(), keyring.NewKey(0), keyring.NewKey(1), rand.Text()
 	put(t, storeUsing(t, bucket, first), Steps, "a", secret)
-	for o := range bucket.List(t.Context(), "") {
+	for o, err := range bucket.List(t.Context(), "") {
+		check(t, err)
 		if data, _, _ := bucket.Get(t.Context(), o.Key); bytes.Contains(data, []byte(secret)) {
 			t.Errorf("%s is plain", o.Key)
 		}

@@ -1,10 +1,11 @@
 import { createReadStream } from "node:fs";
-import { lstat, readdir, readlink } from "node:fs/promises";
+import { lstat, readdir, readFile, readlink } from "node:fs/promises";
 import { join } from "node:path";
 
 import { refuse } from "./options.js";
 
 const block = 512;
+const small = 1 << 20;
 
 /** Tells which paths need not be sent, by the plain patterns after the last exception. The cluster applies all of them. */
 function surelyIgnored(dockerignore: Buffer): RegExp {
@@ -49,9 +50,11 @@ async function* entries(top: string, below: string, ignored: RegExp): AsyncGener
     yield Buffer.concat([header("x", 0, records.length), records, padding(records.length), header(stats.isFile() ? "0" : link ? "2" : "5", stats.mode & 0o7777, 0)]);
     if (stats.isDirectory()) yield* entries(top, `${name}/`, ignored);
     if (left === 0) continue;
-    for await (const piece of createReadStream(path, { end: left - 1 })) {
-      left -= (piece as Buffer).length;
-      yield piece as Buffer;
+    // A stream for each small file would take most of the time.
+    const pieces: AsyncIterable<Buffer> | Buffer[] = left > small ? createReadStream(path, { end: left - 1, highWaterMark: small }) : [(await readFile(path)).subarray(0, left)];
+    for await (const piece of pieces) {
+      left -= piece.length;
+      yield piece;
     }
     if (left > 0) refuse(`${path} shrank while it was read: try again`);
     yield padding(stats.size);
