@@ -180,10 +180,12 @@ func TestWhatAProvisionalCutOutlasts(t *testing.T) {
 
 func TestATakeoverStoresOnlyWhatIsLive(t *testing.T) {
 	p := newPair(t)
-	for fill := range uint64(3) {
-		p.write("m", 0, 400-fill, 2*fill+3) // One page of each earlier cut stays live.
-		p.deliver(p.spoolCut())
+	p.write("m", 0, 400, 3)
+	p.spoolCut()
+	for i := range uint64(100) { // A quarter of each frame dies.
+		p.write("m", 4*i, 1, 5)
 	}
+	p.deliver(p.spoolCut())
 	backlog, _ := p.Backlog()
 	cut := p.claim()
 	_, stats, err := p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
