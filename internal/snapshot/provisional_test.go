@@ -80,24 +80,24 @@ func sizeOfDir(t *testing.T, dir string) (size int64) {
 }
 
 // Cuts go on while an earlier one is being stored, and borrow pages that this moves.
-func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
+func TestProvisionalCutsBesideCommitsLoansAndPatches(t *testing.T) {
 	const size = 512
 	for seed := range uint64(4) {
 		p := newPair(t)
 		random, names := rand.New(rand.NewPCG(seed, 1)), []string{"m", "n"}
-		var promote func(context.Context) (*Upload, error)
-		var promoted model
+		var store func(context.Context) (*Upload, error)
+		var taken model
 		finish := func() {
-			if promote == nil {
+			if store == nil {
 				return
 			}
-			u, err := promote(bg)
+			u, err := store(bg)
 			must(t, err)
 			_, err = p.Commit(bg, u, CommitOptions{})
 			must(t, errors.Join(err, p.Sweep(bg), differs(p.all.WithCache(p.cacheDir), p.follower.Provisional().Manifest, p.now)))
 			must(t, errors.Join(p.shed(bg, nil), p.Sweep(bg)))
-			headHolds(t, p.all, "a", promoted)
-			promote = nil
+			headHolds(t, p.all, "a", taken)
+			store = nil
 		}
 		for cut := range uint64(80) {
 			for i, name := range names {
@@ -109,7 +109,7 @@ func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
 			}
 			to := random.IntN(2)
 			p.borrow(names[to], names[1-to], random.Uint64N(size), 1+random.Uint64N(60))
-			if random.IntN(25) == 0 && promote == nil {
+			if random.IntN(25) == 0 && store == nil {
 				p.save(t)
 				headHolds(t, p.all, "a", p.now)
 				continue
@@ -123,8 +123,8 @@ func TestProvisionalCutsBesidePromotionsLoansAndPatches(t *testing.T) {
 			if random.IntN(3) == 0 {
 				finish()
 			}
-			if _, ahead := p.Backlog(); ahead && promote == nil && random.IntN(4) == 0 {
-				promote, promoted = p.TakeSpooled(Taking{}), p.now.clone()
+			if _, ahead := p.Backlog(); ahead && store == nil && random.IntN(4) == 0 {
+				store, taken = p.TakeSpooled(Taking{}), p.now.clone()
 			}
 		}
 		finish()
@@ -196,7 +196,7 @@ func TestADamagedSpoolHasItsSpacesSavedAgain(t *testing.T) {
 	p.spoolCut()
 	spoil(t, p.spoolDir)
 	if _, err := p.TakeSpooled(Taking{})(bg); err == nil || p.MaySpool() {
-		t.Fatalf("the writer may go on after a promotion that ended with %v", err)
+		t.Fatalf("the writer may go on after an upload that ended with %v", err)
 	}
 	_, err := p.upload(bg)
 	if lost, ok := errors.AsType[*LostError](err); !ok || !reflect.DeepEqual(lost.Spaces, []string{"m"}) {

@@ -87,10 +87,10 @@ func TestAForkOpensNothingThatItsParentWritesLater(t *testing.T) {
 	p, control := encryptedPair(t)
 	p.write("m", 0, 100, 3)
 	p.spoolCut()
-	forked, promote := p.now.clone(), p.TakeSpooled(Taking{})
+	forked, store := p.now.clone(), p.TakeSpooled(Taking{})
 	p.write("m", 0, 100, 5)
 	later := p.spoolCut().Packs
-	u, err := promote(bg)
+	u, err := store(bg)
 	must(t, err)
 	h, err := p.Commit(bg, u, CommitOptions{})
 	must(t, err)

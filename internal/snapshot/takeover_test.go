@@ -65,10 +65,10 @@ func (p *pair) streamOne() heads.Provisional {
 func (p *pair) commitUnderTheCut() {
 	p.write("m", 0, 200, 3)
 	p.spoolCut()
-	promote := p.TakeSpooled(Taking{})
+	store := p.TakeSpooled(Taking{})
 	p.write("m", 100, 200, 5)
 	p.deliver(p.spoolCut())
-	u, err := promote(bg)
+	u, err := store(bg)
 	must(p.t, err)
 	_, err = p.Commit(bg, u, CommitOptions{})
 	must(p.t, err)

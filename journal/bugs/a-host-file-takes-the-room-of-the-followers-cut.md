@@ -1,4 +1,4 @@
-# A host file takes the room of the follower's cut (open)
+# A host file took the room of the follower's cut
 
 **Found by** a tester of [the fix for new host files](a-new-host-file-kept-cuts-from-the-follower.md). It also shows without that fix.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Host files are not held to the store's margin. The owner stores parts until the store is full, and nothing collects those of an unfinished file. The adoption is then refused even for the cut from before that file.
 
-**Not attempted,** for want of time to have a fix tried. To refuse a file by its size would leave actors unsaved whose files fit once compressed. Its parts need the margin that packs have, and a way to be removed.
+**Fix.** Before its first part, a file must fit beside what the store lacks of the newest provisional cut, with that actor's margin. If its plain size does not, its parts are compressed until the answer is known, so a file that fits once compressed is stored.
+Each part then leaves that room too. While the store may lack the room for a cut's new files, that cut is not offered, and the follower keeps the one before.
 
-**Test.** `TestKnownAHostFileTakesTheRoomOfTheFollowersCut`, with a file that just fits. It passes with a small one.
+**Left open.** If others take the room during an upload, its parts stay, and nothing collects them.
+
+**Test.** `TestAHostFileLeavesTheRoomOfTheFollowersCut`. The known test had demanded that both the file and the cut fit in a store which holds only one. It now demands the file's refusal.

@@ -20,5 +20,4 @@ On a cluster, the stores were stopped as the worker removed its copy of the base
 **Cost.** None unless a swap takes over half a second. The next cut then encodes two more indexes, outside its pause.
 By reading: if the repetition carries a pack and fails unsent, and the dead process's request lands only after that and before the head has gone to the new lease, the next commit is fenced. That is a reported loss.
 
-**Left open.** A commit's start and its end each take the copy away until the next provisional cut, usually for up to 3 s: `TestKnownARestartJustAfterACommitLeavesTheFollowerWithoutCuts`. The store was up at that moment, so it must fail within seconds of the restart.
-To close that, each commit of every followed actor would have to write its whole index to the disk before its swap. That was not built.
+**Since then** [the one save path](../one-save-path.md#a-workers-restart) has replaced this fix and its tests, and closed the gap that it left after each commit's start and end.

@@ -205,7 +205,7 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	return saved
 }
 
-// noteLocked keeps the first and the latest of a long run of cuts without a commit. Of a hot actor's, one of the latest is promoted.
+// noteLocked keeps the first and the latest of a long run of cuts without a commit. Of a hot actor's, one of the latest is committed.
 func (c *conn) noteLocked(note noting) {
 	const most = 64
 	if n := len(c.noted); n > 0 && c.noted[n-1].read >= note.read && c.noted[n-1].written >= note.written {

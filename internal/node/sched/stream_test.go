@@ -205,7 +205,7 @@ func TestAnActorInDebtGoesToItsFollowerThoughItsLastCutWasSmall(t *testing.T) {
 	}
 }
 
-func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
+func TestARequestThatWaitsForACommitHoldsUpNoProvisionalCut(t *testing.T) {
 	w := newWorld(1, reference(budgetRate/10))
 	s := w.addStreamer(fullSize())
 	w.follow(time.Minute, s)
@@ -214,7 +214,7 @@ func TestARequestThatWaitsForAPromotionHoldsUpNoProvisionalCut(t *testing.T) {
 	w.plan.Ask(s.actor)
 	w.run(30 * time.Second)
 	if s.noteAge(); s.worst > 5*time.Second || !s.held.Equal(held) {
-		t.Errorf("it was %v old, or was committed beside its promotion", s.worst)
+		t.Errorf("it was %v old, or was committed beside another commit", s.worst)
 	}
 	w.plan.Committed(w.now, s.actor, s.behind(Outcome{Failed: true}))
 	if w.run(30 * time.Second); s.held.Equal(held) {
@@ -239,11 +239,11 @@ func TestOneLargeProvisionalCutDelaysNoNeighbour(t *testing.T) {
 }
 
 // A compilation leaves an actor ahead of the store, and a hot neighbour leaves it only a share of the budget.
-func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
+func TestACommitBorrowsOnceABurstIsOver(t *testing.T) {
 	const rate = 10e6
 	for name, c := range map[string]struct {
 		last     Outcome
-		promoted bool
+		committed bool
 	}{
 		"calm":                  {Outcome{Stored: 1e6, Backlog: 60e6}, true},
 		"filling its state":     {Outcome{Stored: 130e6, Grown: 100e6, Backlog: 60e6}, true},
@@ -260,8 +260,8 @@ func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
 		p.Step(now, Uplink{})
 		p.End(now, a, c.last)
 		jobs, _ := p.Step(now, Uplink{})
-		if got := slices.Contains(jobs, Job{Actor: a, Kind: Commit}); got != c.promoted {
-			t.Errorf("%s: promoted is %v", name, got)
+		if got := slices.Contains(jobs, Job{Actor: a, Kind: Commit}); got != c.committed {
+			t.Errorf("%s: committed is %v", name, got)
 		} else if got {
 			p.Committed(now, a, Outcome{Committed: true, Stored: c.last.Backlog})
 			if unpaid := float64(c.last.Backlog) - rate*followerAim.Seconds(); a.owed < unpaid || a.credit < 0 {
@@ -271,23 +271,23 @@ func TestAPromotionBorrowsOnceABurstIsOver(t *testing.T) {
 	}
 }
 
-func TestAPromotionThatWasDeclinedWaitsForTheNextCut(t *testing.T) {
+func TestACommitThatWasDeclinedWaitsForTheNextCut(t *testing.T) {
 	now := time.Unix(1000, 0)
 	p := NewPlan(now, Config{Bandwidth: 1e9, Processors: 1, Policy: EqualShares})
 	a := p.Join(now, Terms{Interval: time.Minute, Sooner: true, Followed: true, Ahead: true})
-	promotes := func() bool {
+	commits := func() bool {
 		jobs, _ := p.Step(now, Uplink{})
 		return slices.ContainsFunc(jobs, func(job Job) bool { return job.Kind == Commit })
 	}
 	p.Delivering(now, a)
 	for cut := range 2 {
 		p.End(now, a, Outcome{Provisional: true, Ahead: true})
-		if !promotes() {
-			t.Fatalf("cut %d is not promoted", cut)
+		if !commits() {
+			t.Fatalf("cut %d is not committed", cut)
 		}
 		p.Committed(now, a, Outcome{Ahead: true})
-		if promotes() {
-			t.Fatalf("the promotion of cut %d is granted again at once", cut)
+		if commits() {
+			t.Fatalf("the commit of cut %d is granted again at once", cut)
 		}
 	}
 }

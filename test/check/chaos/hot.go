@@ -193,7 +193,7 @@ func hotInCall(s *scene) {
 	s.mend()
 }
 
-// hotStoreFailsFirst has promotions wait for the store, and the owner fail before that is back.
+// hotStoreFailsFirst has commits wait for the store, and the owner fail before that is back.
 func hotStoreFailsFirst(s *scene) {
 	_, owner, _ := s.ahead()
 	s.wait(2, 5)
