@@ -242,7 +242,7 @@ func TestOneLargeProvisionalCutDelaysNoNeighbour(t *testing.T) {
 func TestACommitBorrowsOnceABurstIsOver(t *testing.T) {
 	const rate = 10e6
 	for name, c := range map[string]struct {
-		last     Outcome
+		last      Outcome
 		committed bool
 	}{
 		"calm":                  {Outcome{Stored: 1e6, Backlog: 60e6}, true},
