@@ -196,7 +196,7 @@ func (a *unheardActor) act(who string) {
 	a.t.Helper()
 	a.quiet = len(a.all())
 	fmt.Fprintln(a.stream, "two")
-	a.follow("exec", "exec", "a", "--", "sh", "-c", "until cat note; do sleep 0.05; done")
+	a.follow("exec", "exec", "a", "--", "sh", "-c", "until readlink note; do sleep 0.05; done")
 	a.follow("events", "events", "a")
 	a.follow("cp", "cp", "a:/run/stet/epoch", a.t.TempDir())
 	go func() {

@@ -96,8 +96,7 @@ def checkpoint() -> None:
 @background
 def act() -> None:
     who = cue("act")
-    with open("note", "w") as note:
-        note.write(who)
+    os.symlink(who, "note")
     socket.socket(type=socket.SOCK_DGRAM).sendto(who.encode(), (FAR, 9000))
     for step in range(1, 11):
         say(who, "works on", step)
