@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The last section](#after-the-save-machine) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last section](#the-one-save-path) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -945,3 +945,40 @@ The author of the restructuring then ran the last seed for six minutes on 0167a4
 | d18bb8b5 | 102 | 77 ms (40) | 8.2 s | Passed |
 
 So no regression of pauses shows. The failures above stand: on a machine as crowded as that, actors see pauses of over 100 ms.
+
+## The one save path
+
+A model that had written none of the save path extended the checker while that path was built, read each mechanism as it landed, and ran these. The machine's 32 cores were shared throughout.
+
+### What `--bursty` adds
+
+Each actor rewrites 16 MiB in bursts of up to 16 s, with rests as long, on workers that may store 2 MB/s. Faults aim at an actor whose follower is at least 2 s ahead of the store.
+Each new instance tells a word, its epoch and generation, in a datagram, on a connection, in a look-up, in its log and in files. The checker also waits for it in commands' output, answers, events and `inspect`, and reads the head as soon as one comes.
+
+| Rule | Requires | Planted bugs that it has caught |
+|---|---|---|
+| `noneIsHeardEarly` | The head has the word's generation, and no epoch is heard from two | `unheard-link-is-open`, `unheard-takes-calls` |
+| `firstSendsWait` | An instance's first connection and look-up succeed | `unheard-sends-time-out` |
+| `followersCutsStand` | Any cut that `inspect` has shown on a follower is in the next instance | `outage-voids-cut` |
+| `cutsGoOn` | The newest cut is never over 15 s old | `outage-stops-cuts` |
+| `confirmedWorkSurvives` | A checkpoint, durable command, file write or move outlasts the wipe of owner and follower | `follower-confirms` |
+
+The errands `exits-unheard` and `saves-followed` have no planted bug.
+
+These were my wrong turns:
+
+- **A slow store was no way to keep an instance unheard.** With 10 Mbit/s into each store node the claim alone took 30 s, and the checker could not read the head either. A limit on each of the successor's connections to the store holds uploads up, and lets swaps pass.
+- **A checkpoint of every actor after each episode left the followers nothing.** It also took most of the time: 6.7 s for each fault, against 3.4 s without. A bursty actor must now have one in each minute, and at the end.
+- **Three planted bugs went uncaught at first.** The judge excused a lost cut for a throttle that had lasted through an outage, so the story now lifts that as the outage begins. The witness's resolver was more patient than any unheard run, and now gives up after 5 s. And a worker that offers an unheard instance to calls is not enough, as the leader holds them until the start is answered: that bug now breaks both guards.
+- The first stories often met no unheard run, and nothing said so. The report now counts them.
+
+### Finds
+
+| | What happened | Found by | Mended in |
+|---|---|---|---|
+| 1 | The leader passed over a living follower's cut, if the owner died within a heartbeat of its first cut to that follower: 4 of 102 failovers with `--as-s3` | `followersCutsStand` | 9c2689aa |
+| 2 | A late offer could replace the cut that a salvage was storing, so that both were given up | Reading | 9c2689aa |
+| 3 | An outage that ended just before the upload's limit counted against the deadline, and voided the cut | A planted bug's run | fe6c8dc6 |
+| 4 | After one slow takeover a worker was avoided for five minutes, and stayed a follower. In 20 of 24 takeovers it then only stored the cut, and the actor started cold elsewhere | The count of unheard runs | 4f0024b7 |
+| 5 | An outage that began within 3 s of a move, restore or restart stopped all cuts for its whole length | Reading, then `cutsGoOn` | 99644d16 |
+| 6 | A follower that restarted dropped its cuts, and a resting actor's owner went on reporting them | Reading | 99644d16 |
