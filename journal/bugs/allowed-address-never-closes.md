@@ -21,7 +21,7 @@ The check is worth nothing if the actor can go round it. It could, by using up i
 
 **Not covered:** workers without egress nodes; fronting, also by a handshake without a name; an encrypted ClientHello under an allowed outer name; HTTP/2 without TLS; QUIC on another port than 443. A connection keeps the hosts that the rules had when it was made.
 
-**Tests.** `TestOnlyTheAllowedSitesAreAskedFor` feeds 20 outputs in pieces of three sizes. `TestAnAllowedNameOpensNoOtherSiteAtItsAddress` uses curl on a cluster. No real CDN was used.
+**Tests.** `TestOnlyTheAllowedSitesAreAskedFor` feeds 22 outputs in pieces of three sizes. `TestAnAllowedNameOpensNoOtherSiteAtItsAddress` uses curl on a cluster. No real CDN was used.
 
 ## An address whose name has moved on
 

@@ -28,11 +28,15 @@ import (
 // longestLine bounds the first line of a request, and longestHead that with its headers, or a ClientHello. Common servers take less.
 const longestLine, longestHead = 64 << 10, 256 << 10
 
+// http2Preface is the first line of HTTP/2, whose requests are not read.
+const http2Preface = "PRI * HTTP/2.0\r\n"
+
 var (
 	// helloStart begins a TLS record of the handshake.
 	helloStart = []byte{0x16, 0x03}
-	// requestStart matches a method and the beginning of a path or a URL.
-	requestStart = regexp.MustCompile(`^[\w-]+\s+(/|\w+://)`)
+	// requestStart matches a method and the beginning of a path or a URL, and requestLine any line that a server might take for a request.
+	requestStart = regexp.MustCompile(`^[!-~]+\s+(/|\w+://)`)
+	requestLine  = regexp.MustCompile(`(?i)^[!-~]+\s.*HTTP/`)
 )
 
 // A siteCheck follows the output of one connection. Its methods take turns.
@@ -103,7 +107,7 @@ func (c *siteCheck) parse() error {
 			return c.parseHello(output)
 		case errors.Is(err, bufio.ErrBufferFull) && requestStart.Match(line):
 			return errors.New("a request's first line is too long")
-		case !bytes.Contains(bytes.ToUpper(line), []byte("HTTP/1")):
+		case !requestLine.Match(line), string(line) == http2Preface:
 			return nil
 		}
 		request, err := http.ReadRequest(output)

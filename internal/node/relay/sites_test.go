@@ -37,14 +37,16 @@ func TestOnlyTheAllowedSitesAreAskedFor(t *testing.T) {
 		output  string
 		allowed bool
 	}{
-		"TLS":                        {helloFor(t, "API.example") + bad, true},
-		"TLS under a wildcard":       {helloFor(t, "a.b.example.org"), true},
-		"TLS to the address":         {helloFor(t, "198.51.100.2"), true},
-		"TLS in small records":       {inRecords(helloFor(t, "api.example")), true},
-		"HTTP":                       {good + get("API.example.:8080") + get("198.51.100.2:80") + "GET / HTTP/1.0\n\n", true},
-		"a request in a body":        {post + "Content-Length: 39\r\n\r\n" + bad + good, true},
-		"a large body":               {post + "Transfer-Encoding: chunked\r\n\r\n80000\r\n" + strings.Repeat("x", 0x80000) + "\r\n0\r\n\r\n" + good, true},
-		"a WebSocket":                {good + "\x81\x85abcdefghi\n" + bad, true},
+		"TLS":                  {helloFor(t, "API.example") + bad, true},
+		"TLS under a wildcard": {helloFor(t, "a.b.example.org"), true},
+		"TLS to the address":   {helloFor(t, "198.51.100.2"), true},
+		"TLS in small records": {inRecords(helloFor(t, "api.example")), true},
+		"HTTP":                 {good + get("API.example.:8080") + get("198.51.100.2:80") + "GET / HTTP/1.0\n\n", true},
+		"a request in a body":  {post + "Content-Length: 39\r\n\r\n" + bad + good, true},
+		"a large body":         {post + "Transfer-Encoding: chunked\r\n\r\n80000\r\n" + strings.Repeat("x", 0x80000) + "\r\n0\r\n\r\n" + good, true},
+		"a WebSocket":          {good + "\x81\x85abcdefghi\n" + bad, true},
+		"HTTP/2":               {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", true},
+		"a binary protocol that carries a request": {"\x05\x01\x00" + bad, true},
 		"SSH":                        {"SSH-2.0-OpenSSH_9.2\r\n" + bad, true},
 		"bytes without a line's end": {strings.Repeat("x", 2*longestHead), true},
 
