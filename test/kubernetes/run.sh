@@ -118,7 +118,6 @@ lost_nothing() {
 
 # replace OLD NEW
 replace() {
-  add_worker "$2"
   await_worker "$2"
   worker_is "$1" '.actors > 0' || fail "node-$1 has no actor"
   kubectl drain "node-$1" --ignore-daemonsets --timeout 15m &>>"$work/drain.log"
@@ -145,6 +144,11 @@ refuses_strangers() {
   done
 }
 
+# refuses TEXT VERB FLAG... wants Helm to fail with that text.
+refuses() {
+  if helm "$2" "${chart[@]}" "${@:3}" &>"$work/refusal.log" || ! grep -q "$1" "$work/refusal.log"; then fail "helm $2 has not said: $1"; fi
+}
+
 has_no_pods() { [[ -z $(kubectl get pods -o name) ]]; }
 
 trap '(($? == 0)) || explain' EXIT
@@ -159,6 +163,9 @@ add_worker 13 &
 add_native_node 11 topology.kubernetes.io/zone=zone-1
 
 step "install the chart"
+kubectl label namespace stet pod-security.kubernetes.io/enforce=baseline >/dev/null
+refuses 'label it pod-security' install
+kubectl label namespace stet pod-security.kubernetes.io/enforce=privileged --overwrite >/dev/null
 helm install "${chart[@]}" >"$work/helm.log"
 kubectl get secret stet-admin -o jsonpath='{.data.admin\.yaml}' | base64 -d >"$STET_CONFIG"
 kubectl get configmap stet-ca -o jsonpath='{.data.ca\.pem}' >"$work/ca.pem"
@@ -166,12 +173,14 @@ await_worker 12
 await_worker 13
 refuses_strangers
 boot 14
+boot 15
 start_actors
 lost_nothing
+add_worker 14 &
+add_worker 15
 
 step "replace node-12"
 replace 12 14
-boot 15
 step "replace node-13"
 replace 13 15
 
@@ -190,9 +199,7 @@ await_worker "$host"
 lost_nothing
 
 step "upgrade the chart"
-if helm upgrade "${chart[@]}" --set s3.bucket=other &>"$work/refusal.log" || ! grep -q 'put s3.endpoint and s3.bucket back' "$work/refusal.log"; then
-  fail "another bucket was not refused"
-fi
+refuses 'put s3.endpoint and s3.bucket back' upgrade --set s3.bucket=other
 helm upgrade "${chart[@]}" --set image=localhost/stet:2 >>"$work/helm.log"
 kubectl rollout status daemonset,statefulset --timeout 20m >>"$work/helm.log"
 await_worker 14

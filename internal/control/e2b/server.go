@@ -24,7 +24,7 @@ type Config struct {
 	// Address is the host:port of its API, and Client calls that.
 	Address string
 	Client  *client.Client
-	// Secret is that of its key to the store, from which sandboxes' access tokens derive.
+	// Secret is one that only the controllers have. Sandboxes' access tokens derive from it.
 	Secret string
 	// Share bounds the memory that a tenant's calls take here, before and beside those that they make of the front.
 	Share Share

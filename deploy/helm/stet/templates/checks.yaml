@@ -5,6 +5,10 @@
 {{- if and (not .Values.s3.endpoint) (or .Values.s3.ca .Values.s3.secret .Values.s3.serviceAccountAnnotations) }}
 {{- fail "s3 has credentials or a ca, but no endpoint: set s3.endpoint, such as https://s3.us-east-1.amazonaws.com" }}
 {{- end }}
+{{- $level := dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" (lookup "v1" "Namespace" "" .Release.Namespace) }}
+{{- if ne $level "privileged" }}
+{{- fail (printf "the namespace admits only %s pods, and workers are privileged: label it pod-security.kubernetes.io/enforce=privileged" $level) }}
+{{- end }}
 {{- $controllers := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-controller" .Release.Name) }}
 {{- $was := dig "metadata" "annotations" "stet.run/store" "" $controllers }}
 {{- if and $was (ne $was (include "stet.store" .)) }}
