@@ -25,6 +25,10 @@ A node keeps its bundle, as a worker that has crashed must be back within its le
 
 A group's worker renews with its certificate, since the group's token expires. The issuer then asks a controller for the revocations each time, and refuses while none answers. Under Kubernetes only the pod's token counts, so a deleted pod renews nothing.
 
+## A bug that only the real run showed
+
+Renewals ended at SIGTERM. The test's certificates last two minutes, and in an upgrade a worker went on forwarding a connection for longer, until its peers refused it. Renewals now last as long as the process.
+
 ## What is left
 
 A worker's key to the store does not expire. It ends when the worker is revoked, which the operator does for each node that is gone.

@@ -18,6 +18,7 @@ So the operator is in `stet-kube`, which only the image has. Later releases of `
 - Replicas of a role must be on different nodes, and never on a worker's. `shareNodes` lifts the first rule, for trials.
 - Workers are `system-node-critical`. With a class of the chart's own, a kubelet that is short of memory would evict them without grace, and first of all, as actors take them far over their requests.
 - Nodes find each other through the cluster's DNS. While that is down, open connections go on, and new ones fail.
+- With a single egress node, an actor connected directly while that was replaced. Its worker's upgrade then waited for the connection, as it does for up to ten minutes. So there are two, and 30 s lie between their replacements.
 
 ## The test's Kubernetes
 

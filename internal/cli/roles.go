@@ -81,7 +81,9 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 				slog.Warn("busy programs on this machine can delay the node", "error", err)
 			}
 			if member != nil {
-				go func() { fail(member.KeepRenewed(ctx)) }()
+				running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A worker's drain goes on long after SIGTERM.
+				defer stop()
+				go func() { fail(member.KeepRenewed(running)) }()
 			}
 			if f.HealthListen != "" {
 				l, err := net.Listen("tcp", f.HealthListen)

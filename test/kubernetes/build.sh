@@ -46,6 +46,7 @@ load() { # FILE TAG...
 }
 images import /mnt/run/pause.tar
 load /mnt/system.tar localhost/system:1
+rm -rf /mnt/run/tests/containerd/*.overlayfs/snapshots/*/fs/usr/{bin/stet*,share/{doc,info,locale,man,zoneinfo}} # Each worker copies it.
 load /mnt/run/stet.tar localhost/stet:{1,2}
 kill $!
 wait $!

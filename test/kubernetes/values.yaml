@@ -8,5 +8,5 @@ workers:
   settings: {lease: 5s, allow: [10.0.2.1]}
 controllers: {resources: {requests: {cpu: 100m, memory: 100Mi}}}
 stores: {resources: {requests: {cpu: 100m, memory: 100Mi}}}
-gateways: {replicas: 1, stopSeconds: 5}
-egress: {replicas: 1, stopSeconds: 5}
+gateways: {stopSeconds: 5}
+egress: {stopSeconds: 5}

@@ -25,7 +25,8 @@ spec:
   ordinals: {start: 1}
   # None is ready before its fellows are up. An upgrade still replaces one at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: 5
+  # The cluster's DNS may give a replaced pod's last address for that long.
+  minReadySeconds: 30
   selector:
     matchLabels: {{- include "stet.labels" $self | nindent 6 }}
   template:
