@@ -37,5 +37,7 @@ func (c Config) sharedSecret() string {
 	if c.Store.SecretKey != "" || len(c.Keys) == 0 {
 		return c.Store.SecretKey
 	}
-	return slices.MinFunc(c.Keys, func(a, b keyring.Key) int { return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.ID(), b.ID())) }).Text()
+	return slices.MinFunc(c.Keys, func(a, b keyring.Key) int {
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.ID(), b.ID()))
+	}).Text()
 }
