@@ -10,7 +10,7 @@
 #
 # A worker dies by dropping all that it sends on Stet's ports. It returns 25 s later, when its actors have gone.
 set -euo pipefail
-: "${ACTORS:=144}" "${BURSTING:=6}" "${HOT_FILES:=5120}" "${DEATHS:=12}" "${PERIOD:=35}" "${WARM_UP:=130}" "${WORKER_FLAGS:=}"
+: "${ACTORS:=144}" "${BURSTING:=6}" "${HOT_FILES:=5120}" "${DEATHS:=12}" "${PERIOD:=35}" "${WARM_UP:=130}" "${AS_S3:=false}"
 verb=$1 dir=$(realpath "$2")
 unset STET_CONFIG STET_API_KEY STET_API_URL STET_CA
 export STET_DIR=$dir/cluster
@@ -50,12 +50,11 @@ END
 "$dir/fleet" sample "$6" "$7" >"$results/$role-$number.samples" &
 case $role in
 store)
-  start store --zone "zone-$((number % 3))"
+  start store --as-s3="$AS_S3" --zone "zone-$((number % 3))"
   ;;
 worker)
   # Each has its share of the reference worker's budget: 100 MB/s for 75 actors.
-  # shellcheck disable=SC2086 # The flags are words.
-  start worker --zone "zone-$((number % 3))" --bandwidth $((100000000 * (ACTORS + BURSTING) / 75 / ${#workers[@]})) $WORKER_FLAGS
+  start worker --zone "zone-$((number % 3))" --bandwidth $((100000000 * (ACTORS + BURSTING) / 75 / ${#workers[@]}))
   if ((number <= DEATHS)); then
     sleep_until $((first + (number - 1) * PERIOD))
     silence add
@@ -64,7 +63,7 @@ worker)
   fi
   ;;
 controller)
-  start controller
+  start controller --as-s3="$AS_S3"
   start gateway
   until [[ $("$dir/stet" node ls | grep -cw ready) -gt $(wc -l <"$dir/machines") ]]; do
     ((EPOCHSECONDS < first))

@@ -154,6 +154,9 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	if len(args) == 3 && args[0] == "load" {
 		return nil, loadOwn(ctx, args[1], args[2])
 	}
+	if len(args) == 2 && args[0] == "account" {
+		return nil, printAccount(os.Stdout, args[1])
+	}
 	if len(args) == 3 && args[0] == "sample" {
 		return nil, sample(args[1], args[2])
 	}
