@@ -11,6 +11,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
+// prefetchGap bridges a few dead frames, as nobody waits for those bytes.
+const prefetchGap = 512 << 10
+
 // Prefetch is for one who is about to read the frames of x one by one, which would take a request for each. It fetches those that
 // the spool lacks in a few requests, to a cache beside the spool, and returns a store that reads that cache until done is called.
 // A store without a spool has no disk, and returns itself. See journal/followers-on-s3.md.
@@ -30,7 +33,7 @@ func (ps *Store) Prefetch(ctx context.Context, x format.Index) (_ *Store, done f
 	_ = os.Mkdir(dir, 0o700) // A worker that has crashed may have left it.
 	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
 	group.SetLimit(parallelReads)
-	for batch := range spans(stored) {
+	for batch := range spansAcross(stored, prefetchGap) {
 		group.Go(func() error {
 			return ps.fetchSpan(ctx, batch, func(span []byte) error { return writePack(dir, batch[0].Frame.Key, span, batch[0].Frame.Offset) })
 		})

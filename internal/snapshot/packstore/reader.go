@@ -160,7 +160,10 @@ func (ps *Store) LoadStored(ctx context.Context, s format.Extents, put func([]by
 }
 
 // spans sorts extents by where they are stored, and yields those that one request should read.
-func spans(s format.Extents) iter.Seq[format.Extents] {
+func spans(s format.Extents) iter.Seq[format.Extents] { return spansAcross(s, maxGap) }
+
+// spansAcross is spans with another limit on the gaps that a request reads too.
+func spansAcross(s format.Extents, gap uint64) iter.Seq[format.Extents] {
 	slices.SortFunc(s, func(a, b format.Extent) int {
 		if a.Frame == b.Frame {
 			return cmp.Compare(a.Skip, b.Skip)
@@ -169,7 +172,7 @@ func spans(s format.Extents) iter.Seq[format.Extents] {
 	})
 	return func(yield func(format.Extents) bool) {
 		for first, i := 0, 1; i <= len(s); i++ {
-			if i < len(s) && sameSpan(s[first].Frame, s[i-1].Frame, s[i].Frame) {
+			if i < len(s) && sameSpan(s[first].Frame, s[i-1].Frame, s[i].Frame, gap) {
 				continue
 			}
 			if !yield(s[first:i]) {
@@ -180,8 +183,8 @@ func spans(s format.Extents) iter.Seq[format.Extents] {
 	}
 }
 
-func sameSpan(first, previous, f *format.Frame) bool {
-	return f.Key == first.Key && f.End() <= first.Offset+maxSpan && f.Offset <= previous.End()+maxGap
+func sameSpan(first, previous, f *format.Frame, gap uint64) bool {
+	return f.Key == first.Key && f.End() <= first.Offset+maxSpan && f.Offset <= previous.End()+gap
 }
 
 // fetchSpan reads and verifies the frames of one span, and lends their bytes to use.
