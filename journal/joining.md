@@ -32,3 +32,13 @@ Renewals ended at SIGTERM. The test's certificates last two minutes, and in an u
 ## What is left
 
 A worker's key to the store does not expire. It ends when the worker is revoked, which the operator does for each node that is gone.
+
+## Attempt to break it
+
+A model that had not written them read the issuer, the member and the operator's drains, and ran nothing. It found no way to another node's name or role, and none on which a hold is released before Stet calls its worker empty or down.
+It reported these:
+
+- A kept bundle was trusted on any machine, so the clones of an image that had joined would share a name and an address.
+- A worker behind a NAT or a load balancer advertises that one's address.
+- A forced drain kept its deadline after the taint was withdrawn, and an operator's restart began each notice anew.
+- A cordon that is undone also ends a drain which an admin had begun before it.
