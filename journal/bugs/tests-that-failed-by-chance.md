@@ -237,3 +237,11 @@ By reading, any new mount namespace on the machine could copy the first mount of
 
 `TestNoRepetitionReachesANewActorOfTheSameName` failed once at a load of 200, where replacing the actor and restarting three controllers outlasted a client's 30 s of patience.
 It is now weaker: after 25 s of that silence, a client may also end for want of an answer. The new actor must still be untouched.
+
+## Three of the host's packages at a load of 300
+
+| Test | Cause, by reading | Fix |
+|---|---|---|
+| `TestAStrangersLastingMountCostsTheNumberAndNoMore` | The stranger got a lower number that had just come free, and not the released one | It mounts until it has that number |
+| `TestDeletedInodesComeBackAndDoNotLeak` | A child that a parallel test had forked still held the file at the cut | It runs alone |
+| `TestAKilledWorkersNumbersComeFreeOnlyUnderTheLock` | Either another program's mount took a number, which is a known issue, or an overlay ended late | None. It has failed once |

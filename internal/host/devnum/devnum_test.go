@@ -28,6 +28,7 @@ func mountBesideAStranger(t *testing.T, meanwhile func(stranger *os.File)) (kept
 	}
 	defer set.Close()
 	var files []*os.File
+	var taken uint64
 	err = OnOwnThread(func() error {
 		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 			return err
@@ -37,13 +38,16 @@ func mountBesideAStranger(t *testing.T, meanwhile func(stranger *os.File)) (kept
 		}
 		err := set.Use(func() error {
 			return set.Mount(devs[0], path, func(release func()) error {
-				if release(); files == nil {
-					stranger, _, err := newPlug()
+				release()
+				for taken < devs[0] { // A lower number may have come free meanwhile.
+					stranger, dev, err := newPlug()
 					if err != nil {
 						return err
 					}
-					files = append(files, os.NewFile(uintptr(stranger), "stranger"))
-					meanwhile(files[0])
+					files, taken = append(files, os.NewFile(uintptr(stranger), "stranger")), dev
+					if taken == devs[0] {
+						meanwhile(files[len(files)-1])
+					}
 				}
 				return unix.Mount("test", path, "tmpfs", 0, "")
 			})
@@ -59,6 +63,8 @@ func mountBesideAStranger(t *testing.T, meanwhile func(stranger *os.File)) (kept
 	})
 	if err := errors.Join(err, returnFiles(files)); err != nil {
 		t.Fatal(err)
+	} else if taken != devs[0] { // Other software was quicker.
+		return mountBesideAStranger(t, meanwhile)
 	}
 	return kept
 }

@@ -149,8 +149,8 @@ func TestFreedBlocksAreNotSaved(t *testing.T) {
 	}
 }
 
+// Not parallel: a child that another test has just forked would keep a file open, and so its inode alive.
 func TestDeletedInodesComeBackAndDoNotLeak(t *testing.T) {
-	t.Parallel()
 	v, im := newVolume(t, smallSize)
 	want := map[uint64][]byte{}
 	var inodes []uint64
