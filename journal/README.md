@@ -99,6 +99,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A benchmark at the customer's size](true-benchmark.md)
 - [Hot actors: to the store, or to the successor](hot-actors.md)
 - [The wave of rebuilds](wave-of-rebuilds.md)
+- [A takeover that runs first and stores meanwhile](takeover-unheard.md)
 - [An instance that runs unheard](unheard-instances.md)
 - [Loading a hot actor's volume](loading-volumes.md)
 - [A follower keeps a busy actor's files ready](mirrors.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 In version 6 a follower's cut bore its generation's number and followed exactly one base. So each commit of the owner voided it, and early offers, a second spooling and a fallback cut patched that.
-At a death the follower uploaded the cut's packs as they were, a third of them dead, and the actor stood still until the commit. A trace of one hot agent put 2.4 s of its 8.0 s there.
+At a death the follower uploaded the cut's packs as they were, three tenths of them dead, and the actor stood still until the commit. A trace of one hot agent put 2.4 s of its 8.0 s there.
 On a cloud's S3 every actor of a dead worker has such a cut. [The instance's side](unheard-instances.md) has its own entry.
 
 ## Which cut counts
@@ -32,14 +32,14 @@ Two things are given up. The follower needs the actor's key, as it makes new pac
 
 The last wins on any link slower than 290 MB/s for each processor that merges, and a store pays for each byte thrice. A hot agent's real spool had the same shares: 284 MB, of which 204 were live, and 243 by the middle row.
 
-**Running first.** A hot agent at half size lost its host 18 times under each release, alternately, on Stet's own store and a quiet machine. This compares the whole save path with version 6, and not this change alone.
+**Running first.** A hot agent at half size lost its host 18 times under each release, on a quiet machine. This compares the whole save path with version 6, and not this change alone.
 
 | | Death to 90% of its rate, mean | Death to its first answer, median | Seconds lost, median |
 |---|---|---|---|
 | Version 6 | 2.98 s | 1.63 s | 5.2 |
 | One save path | 1.99 s | 1.75 s | 3.3 |
 
-At full size, with 1 GiB of files, 8 cores and `--as-s3`, it ran 1.7 s after the death and was heard after 6.9 s, as its upload of 1 GB took about 5 s. In version 6 it would have stood still for that time.
+At full size, with 1 GiB of files, 8 cores and `--as-s3`, it ran 1.7 s after the death and was heard after 6.9 s, as its upload of 1 GB took about 5 s.
 
 **A window of its own, smallest first (`e1ee9467`).** In a fleet of 16 workers with an overloaded store, 20 of 68 uploads met their deadline while they still advanced. They had shared a window that routine commits had shrunk to 2 MiB.
 That run was not repeated for this change alone. The order was timed in simulated time, for 27 cuts of 20 to 124 MiB and three of 1,000 MiB on a link of 100 MiB/s:
