@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -142,11 +143,11 @@ func TestABuildOutlivesItsWorkerAndItsController(t *testing.T) {
 	var log []string
 	_, err := c.Client().BuildTemplate(t.Context(), &v1.BuildRequest{Id: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\n" + waits("worker") + waits("leader"))}, nil, func(line string) {
 		switch log = append(log, line); {
-		case line == "worker" && strings.Count(strings.Join(log, "\n"), "\nworker") == 1:
+		case line == "worker" && slices.Index(log, line) == len(log)-1:
 			c.Checkpoint("build-b")
 			failOver(c, "build-b")
 			c.Run("exec", "build-b", "--", "sh", "-c", ">/go-worker")
-		case line == "leader" && !strings.Contains(strings.Join(log, "\n"), "another controller"):
+		case line == "leader" && slices.Index(log, line) == len(log)-1:
 			var nodes []struct{ Name, Detail string }
 			c.JSON(&nodes, "node", "ls")
 			for _, n := range nodes {
@@ -154,8 +155,8 @@ func TestABuildOutlivesItsWorkerAndItsController(t *testing.T) {
 					c.Run("fault", "kill", n.Name)
 				}
 			}
-		case line == "leader":
-			c.Run("exec", "build-b", "--", "sh", "-c", ">/go-leader")
+		case line == "worker" || line == "leader": // A new leader has begun the step again.
+			c.Run("exec", "build-b", "--", "sh", "-c", ">/go-"+line)
 		}
 	})
 	if err != nil {
