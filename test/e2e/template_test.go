@@ -1,206 +1,191 @@
 package e2e
 
 import (
-	"bytes"
-	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"log"
-	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/google/go-containerregistry/pkg/name"
-	"github.com/google/go-containerregistry/pkg/registry"
-	oci "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
-	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/keyring"
+	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
-// toolsInARegistry returns the reference of an image in a registry of the test's own.
-func toolsInARegistry(t *testing.T) string {
-	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
-	t.Cleanup(server.Close)
-	ref, err := name.ParseReference(server.Listener.Addr().String()+"/tools:1", name.Insecure)
-	must(t, err)
-	must(t, remote.Write(ref, testImage(t, oci.Config{Env: []string{"PATH=/bin"}, Cmd: []string{"sh"}})))
-	return server.URL + "/tools:1"
-}
-
-func writeFiles(t *testing.T, dir string, files map[string]string) string {
-	for name, content := range files {
-		must(t, errors.Join(os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755), os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644)))
-	}
-	return dir
-}
-
-// buildTemplate returns the build's log.
-func buildTemplate(t *testing.T, c *localtest.Cluster, args ...string) string {
-	t.Helper()
-	out, err := c.Command(t.Context(), append([]string{"template", "build"}, args...)...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return string(out)
-}
-
-const twoStages = `ARG BASE
-FROM $BASE AS first
-COPY src /src
-RUN cat /proc/sys/kernel/random/uuid >/src/stamp; rm /bin/df; echo compiled; sleep infinity &
-FROM scratch AS bare
-COPY --from=first /src/st* /
-FROM first
-COPY --from=bare --chown=ann /stamp /work/
-ARG WORD
-ENV SAID="$WORD"
-COPY . /all
-USER ann
-WORKDIR /work
-CMD ["sleep", "infinity"]
+// The program keeps a connection to each database, one of which it has yet to write. For each request it has a new connection
+// and another process try to write beside a transaction. It answers with how many were kept out, and the rows of each database.
+// A thread opens connections all the while, so that some cuts fall inside that.
+const databaseServer = `
+import sqlite3, subprocess, sys, threading
+def connect(path): return sqlite3.connect(path, timeout=0, isolation_level=None)
+held = {path: connect(path) for path in ["/app/plain.db", "/app/wal.db", "/opt/overlay.db", "/app/empty.db"]}
+held["/app/wal.db"].execute("pragma journal_mode=wal")
+for db in list(held.values())[:3]:
+    db.execute("create table rows(x)")
+def reopen():
+    while True: connect("/app/plain.db").close()
+threading.Thread(target=reopen, daemon=True).start()
+TRY = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=0).execute('begin immediate')"
+print("ready", flush=True)
+while open("ask").read():
+    refused = 0
+    for path, db in held.items():
+        db.execute("create table if not exists rows(x)")
+        db.execute("begin immediate")
+        db.execute("insert into rows values (1)")
+        second = connect(path)
+        try: second.execute("insert into rows values (2)")
+        except sqlite3.OperationalError: refused += 1
+        second.close()
+        refused += b"locked" in subprocess.run([sys.executable, "-c", TRY, path], capture_output=True).stderr
+        db.execute("commit")
+    with open("answer", "w") as f:
+        print(refused, *(connect(path).execute("select sum(x) from rows").fetchone()[0] for path in held), file=f)
 `
 
-func TestATemplateIsBuiltOnceAndItsActorsAreLikeAnyOthers(t *testing.T) {
+func TestCopiesOfATemplateWithDatabasesRunOnOneWorker(t *testing.T) {
 	t.Parallel()
-	admin := localtest.Start(t, "--workers", "2")
-	c, secret := admin.Tenant("acme"), rand.Text()
-	dir := writeFiles(t, t.TempDir(), map[string]string{
-		"Dockerfile": "\uFEFF" + strings.ReplaceAll(twoStages, "\n", "\r\n"), ".dockerignore": "*\r\n!src\r\n!note\r\n", "src/secret": secret, "note": "one", "hidden": "",
-	})
-	build := []string{"--build-arg", "BASE=" + toolsInARegistry(t), "--build-arg", "WORD=" + secret, "--memory", "512MiB", dir, "-t"}
-	if log := buildTemplate(t, c, append(build, "agent:v1")...); !strings.Contains(log, "\ncompiled\n") {
-		t.Errorf("the log lacks a step's output:\n%s", log)
-	}
-	if log := buildTemplate(t, c, append(build, "agent")...); strings.Contains(log, "\ncompiled\n") || strings.Contains(log, "storing") {
-		t.Errorf("with nothing changed:\n%s", log)
-	}
-	admin.Run("quota", "set", "acme", "--actors", "3")
-	quotas, err := c.Client().Quotas(t.Context())
-	if must(t, err); quotas[0].Use.Actors != 0 || quotas[0].Use.MemoryBytes != 0 || quotas[0].Use.StoredBytes == 0 {
-		t.Errorf("the templates count as %v", quotas[0].Use)
-	}
-
-	c.Run("run", "--name", "old", "--template", "agent")
-	writeFiles(t, dir, map[string]string{"note": "two"})
-	buildTemplate(t, c, append(build, "agent")...)
-	c.Run("run", "--name", "new", "--template", "agent")
-	const look = `test ! -e /bin/df -a ! -e /all/hidden -a -O stamp; echo $(id -un) $PWD $SAID $(cat /all/src/secret) $(cat stamp) $(cat /all/note)`
-	old := c.Run("exec", "old", "--", "sh", "-ec", look)
-	if !strings.HasPrefix(old, "ann /work "+secret+" "+secret+" ") || !strings.HasSuffix(old, " one\n") {
-		t.Errorf("an actor finds %q", old)
-	}
-	expectOutput(t, c, strings.Replace(old, " one\n", " two\n", 1), "exec", "new", "--", "sh", "-ec", look) // The stamp is from the cache.
-	a, err := c.Client().Inspect(t.Context(), "new")
-	if must(t, err); a.Spec.MemoryBytes != 512<<20 {
-		t.Errorf("it has %d bytes of memory", a.Spec.MemoryBytes)
-	}
-	c.Run("rm", "new")
-	fails(t, c, "the template agent:latest has the image", "image", "rm", a.Spec.Image)
-	fails(t, admin.Tenant("other"), "no template is named agent:v1", "run", "--name", "a", "--template", "agent:v1")
-	for _, node := range []string{"store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3"} {
-		_ = filepath.WalkDir(filepath.Join(admin.Dir, "nodes", node), func(path string, _ fs.DirEntry, _ error) error {
-			if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(secret)) {
-				t.Errorf("%s has the secret", path)
-			}
-			return nil
-		})
-	}
-	if _, err := snapshot.NewRepo(storeAs(t, admin, "worker-1")).Images.Build(t.Context(), storedHead(t, admin, operatorsRepo(t, admin), "acme/old").Spec.ImageBuild()); !errors.Is(err, keyring.ErrNoKey) {
-		t.Errorf("opening the template without a key gave %v", err)
-	}
-
-	c.Run("template", "rm", "agent")
-	c.Run("template", "prune")
-	c.Run("fork", "old", "copy")
-	c.Run("rm", "old")
-	failOver(admin, "acme/copy")
-	expectOutput(t, c, old, "exec", "copy", "--", "sh", "-ec", look)
-	c.Run("fsck", "copy")
-	file := filepath.Join(t.TempDir(), "export")
-	c.Run("export", "copy", file)
-	admin.Run("import", "imported", file)
-	expectOutput(t, admin, old, "exec", "imported", "--", "sh", "-ec", look)
-	expectOutput(t, c, "[]", "template", "ls", "-o", "json")
-}
-
-func TestABuildOutlivesItsWorkerAndItsController(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, "--workers", "2")
-	base := strings.TrimSpace(c.Run("image", "add", toolsInARegistry(t)))
-	waits := func(name string) string {
-		return fmt.Sprintf("RUN echo %s >>/ran; echo %[1]s; until test -e /go-%[1]s; do sleep 0.05; done\n", name)
-	}
-	var log []string
-	_, err := c.Client().BuildTemplate(t.Context(), &v1.BuildRequest{Id: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\n" + waits("worker") + waits("leader"))}, nil, func(line string) {
-		switch log = append(log, line); {
-		case line == "worker" && slices.Index(log, line) == len(log)-1:
-			c.Checkpoint("build-b")
-			failOver(c, "build-b")
-			c.Run("exec", "build-b", "--", "sh", "-c", ">/go-worker")
-		case line == "leader" && slices.Index(log, line) == len(log)-1:
-			var nodes []struct{ Name, Detail string }
-			c.JSON(&nodes, "node", "ls")
-			for _, n := range nodes {
-				if n.Detail == "leader" {
-					c.Run("fault", "kill", n.Name)
-				}
-			}
-		case line == "worker" || line == "leader": // A new leader has begun the step again.
-			c.Run("exec", "build-b", "--", "sh", "-c", ">/go-"+line)
+	admin := localtest.Start(t, "--workers", "1")
+	networktest.Listen(t, admin.World.Outside, ":9000")
+	admin.Run("run", "--name", "a", "--cpus", "0.3", "-e", "WHO=template", "-e", "KEPT=kept", "--", "sh", "-c", `mkfifo ask answer; exec python3 -c "$0"`, databaseServer)
+	awaitOutput(admin, "ready")
+	admin.Run("update", "a", "--shared")
+	c := admin.Tenant("acme")
+	write := func(name string, rows int) {
+		t.Helper()
+		if got := c.Run("exec", name, "--", "sh", "-c", "echo >ask; cat answer"); got != fmt.Sprintln(8, rows, rows, rows, rows) {
+			t.Fatalf("%s answered %q, with %d rows to each database", name, got, rows)
 		}
-	})
-	if err != nil {
-		t.Fatalf("%v\n%s", err, strings.Join(log, "\n"))
 	}
-	c.Run("run", "--name", "a", "--template", "t", "--", "sleep", "infinity")
-	if got := c.Run("exec", "a", "--", "cat", "/ran"); got != "worker\nleader\n" {
-		t.Errorf("the steps have left %q", got)
-	}
+	c.Run("fork", "--template", "a", "one")
+	c.Run("fork", "--template", "a", "two", "--env", "WHO=two", "--memory", "200MiB", "--outbound", "none")
+	write("one", 1)
+	write("two", 1)
+	c.Run("fork", "two", "three") // Its cut has the second number.
+	c.Run("suspend", "two")
+	c.Run("resume", "two")
+	write("two", 2)
+	write("three", 2)
+
+	look := fmt.Sprintf(`echo $WHO $KEPT; free -m | awk '/Mem/ {print $2}'; bash -c ': >/dev/tcp/%s/9000'; echo $?`, networktest.Public)
+	awaitScript(c, "one", look, "template kept 4096 0")
+	awaitScript(c, "two", look, "two kept 200 1")
 }
 
-func TestATemplateStartsReadyAndAFailedBuildChangesNothing(t *testing.T) {
+func TestAForkKeepsTheProgramsOwnCopiesOfADatabasesNumbers(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
-	from := "FROM " + toolsInARegistry(t) + "\n"
-	with := func(steps string) string {
-		return writeFiles(t, t.TempDir(), map[string]string{"Dockerfile": from + steps})
+	c.Run("run", "--name", "a", "--", "python3", "-uc", `
+import os, signal, sqlite3, struct
+db = sqlite3.connect("db"); db.execute("create table rows(x)"); s = os.stat("db")
+seen = {struct.pack("QQ", s.st_dev, s.st_ino)}
+os.mkfifo("go"); print("ready"); open("go").read()
+print(struct.pack("QQ", s.st_dev, s.st_ino) in seen, file=open("found", "w")); signal.pause()`)
+	awaitOutput(c, "ready")
+	c.Run("fork", "a", "b")
+	if got := c.Run("exec", "b", "--", "sh", "-c", "mkfifo found; : >go; cat found"); got != "True\n" {
+		t.Errorf("the set has its key: %q", got)
 	}
-	buildTemplate(t, c, "-t", "t", "--ready", "test -s /id", "--start", `test -z "$FAIL" || { echo "$FAIL" >&2; exit 4; }; sleep 0.3; cat /proc/sys/kernel/random/uuid >/id; sleep infinity`, with(""))
-	fails(t, c, "line 3, RUN exit 3: it ended with exit code 3", "template", "build", "-t", "t", with("RUN >/changed\nRUN exit 3"))
-	fails(t, c, "start command has failed", "template", "build", "-t", "t", "--start", "exit 1", "--ready", "exit 1", with("RUN >/changed"))
-	fails(t, c, `"none" is not found`, "template", "build", "-t", "t", with("RUN sleep infinity\nCOPY none /"))
-	fails(t, c, "type=ssh is not supported", "template", "build", "-t", "t", with("RUN sleep infinity\nRUN --mount=type=ssh true"))
-	interrupted, interrupt := context.WithCancel(t.Context())
-	defer interrupt()
-	base := strings.TrimSpace(c.Run("image", "add", from[len("FROM "):len(from)-1]))
-	_, err := c.Client().BuildTemplate(interrupted, &v1.BuildRequest{Id: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\nRUN echo on; sleep infinity")}, nil, func(line string) {
-		if line == "on" {
-			interrupt()
-		}
-	})
-	if b, _ := c.Client().Build(t.Context(), "b", 0); !errors.Is(err, context.Canceled) || !strings.Contains(b.GetError(), "cancelled") {
-		t.Errorf("an interrupt gave %v, and the build is %v", err, b)
+	// Whatever holds this lock, it is not SQLite.
+	c.Run("exec", "-d", "a", "--", "python3", "-c", "import fcntl, os, signal; fcntl.lockf(os.open('db', os.O_RDWR), fcntl.LOCK_EX); os.mkdir('locked'); signal.pause()")
+	awaitScript(c, "a", "ls -d locked", "locked")
+	if out, err := c.Try("fork", "a", "c"); err == nil || !strings.Contains(out+err.Error(), "/app/db") {
+		t.Errorf("a fork beside its parent gave %q, %v", out, err)
 	}
-	fails(t, c, "exit code 4: no key", "run", "--name", "a", "--template", "t", "-e", "FAIL=no key")
-	expectOutput(t, c, "[]", "ls", "-o", "json")
+}
 
-	changeKey(t, c)
-	ids := map[string]bool{}
-	for _, name := range []string{"a", "b"} {
-		c.Run("run", "--name", name, "--template", "t")
-		ids[c.Run("exec", name, "--", "sh", "-ec", "test ! -e /changed; cat /id")] = true
+// The server has 10 MiB of its own in memory. For each request it reads as much from a file, and adds a row.
+const templateServer = `
+import http.server, os, sqlite3
+held = os.urandom(10 << 20)
+open("data", "wb").write(os.urandom(10 << 20))
+db = sqlite3.connect("rows.db", isolation_level=None)
+db.executescript("pragma journal_mode=wal; create table rows(x)")
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        db.execute("insert into rows values (?)", [len(open("data", "rb").read()) >> 20])
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"%d" % db.execute("select sum(x) from rows").fetchone())
+server = http.server.HTTPServer(("", 8000), Handler)
+print("ready", flush=True)
+server.serve_forever(3600)`
+
+// BenchmarkAHundredCopies gives the milliseconds from asking for each copy of a template until its first answer, on one worker.
+func BenchmarkAHundredCopies(b *testing.B) {
+	for _, width := range []int{1, 10, 100} {
+		b.Run(fmt.Sprint(width, "-at-once"), func(b *testing.B) {
+			c := localtest.Start(b, "--workers", "1")
+			c.Run("run", "--name", "a", "--port", "8000", "--", "python3", "-c", templateServer)
+			awaitOutput(c, "ready")
+			c.Run("suspend", "a")
+			c.Run("update", "a", "--shared")
+			var group errgroup.Group
+			group.SetLimit(width)
+			api, took := c.Client(), make([]time.Duration, 100*b.N)
+			b.ResetTimer()
+			for i := range took {
+				group.Go(func() error {
+					began := time.Now()
+					a, err := api.ForkWith(b.Context(), &v1.ForkRequest{Template: "a", NewName: fmt.Sprint("copy-", i)})
+					if err != nil {
+						return err
+					}
+					answer, err := localtest.Fetch(b.Context(), a.Urls[8000]+"/")
+					if took[i] = time.Since(began); err == nil && answer != "10" {
+						err = fmt.Errorf("a copy answered %q", answer)
+					}
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				b.Fatal(err)
+			}
+			b.StopTimer()
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "median-ms")
+			b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "worst-ms")
+		})
 	}
-	if len(ids) != 2 {
-		t.Errorf("two actors have started with %v", ids)
+}
+
+func TestATemplatesCopyAndItsBackupBeginWithTheirOwnLog(t *testing.T) {
+	t.Parallel()
+	admin, file := localtest.Start(t, "--workers", "1"), t.TempDir()+"/backup"
+	admin.Run("run", "--name", "a", "--", "sh", "-c", "echo ready; exec sleep infinity")
+	awaitOutput(admin, "ready")
+	admin.Run("update", "a", "--shared")
+	c := admin.Tenant("acme")
+	c.Run("fork", "--template", "--suspended", "a", "copy")
+	admin.Run("export", "acme/copy", file)
+	c.Run("import", "back", file)
+	c.Run("resume", "copy")
+	for _, name := range []string{"copy", "back"} {
+		if log := c.Run("logs", "-o", "json", name); strings.Count(log, `"data"`) != 1 || !strings.Contains(log, "restored generation") {
+			t.Errorf("%s has the log %s", name, log)
+		}
+	}
+}
+
+// The database begins with random bytes at the fork, as SQLCipher's does. Another process writes them, since a close would end the locks.
+func TestAnEncryptedDatabaseInWALModeIsForked(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "a", "--", "python3", "-uc", `
+import os, signal, sqlite3
+def connect(): return sqlite3.connect("db", timeout=0, isolation_level=None)
+db = connect(); db.executescript("pragma journal_mode=wal; create table rows(x); begin immediate")
+os.system("head -c16 db >head; head -c16 /dev/urandom 1<>db")
+os.mkfifo("go"); print("ready"); open("go").read()
+os.system("cat head 1<>db")
+try: said = connect().execute("insert into rows values (1)")
+except sqlite3.Error as e: said = e
+print(said, file=open("found", "w")); signal.pause()`)
+	awaitOutput(c, "ready")
+	c.Run("fork", "a", "b")
+	if got := c.Run("exec", "b", "--", "sh", "-c", "mkfifo found; : >go; cat found"); got != "database is locked\n" {
+		t.Errorf("a second writer got %q", got)
 	}
 }

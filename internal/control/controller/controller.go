@@ -148,7 +148,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		return err
 	}
 	defer own.Close()
-	sandboxes, err := e2b.New(e2b.Config{Client: own, Identity: config.Identity, Address: config.Advertise, Secret: config.sharedSecret(), Share: front.NewShares()})
+	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.sharedSecret(), Share: front.NewShares()})
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,9 @@ func TestNoBodyIsReadBeyondItsTenantsShare(t *testing.T) {
 		}
 		path, body, w := strings.ReplaceAll(route[2], "{id}", id), strings.NewReader("{"), httptest.NewRecorder()
 		r := httptest.NewRequestWithContext(t.Context(), cmp.Or(route[1], http.MethodPost), path, body)
+		if strings.HasPrefix(path, "/uploads/") { // Its URL is its only credential.
+			r.URL.RawQuery = "token=1&until=99999999999&signature=" + tenant{s, "1"}.uploadSignature("{hash}", "99999999999")
+		}
 		r.Header.Set("X-Api-Key", "key")
 		r.Header.Set("X-Access-Token", tenant{s, "1"}.accessToken(id))
 		r.Header.Set(address.SandboxHeader, id)

@@ -21,9 +21,8 @@ import (
 // Config describes the controller that a [Server] is part of.
 type Config struct {
 	Identity *pki.Identity
-	// Address is the host:port of its API, and Client calls that.
+	// Address is the host:port of its API.
 	Address string
-	Client  *client.Client
 	// Secret is one that only the controllers have. Sandboxes' access tokens derive from it.
 	Secret string
 	// Share bounds the memory that a tenant's calls take here, before and beside those that they make of the front.
@@ -47,12 +46,16 @@ type Server struct {
 
 // New returns a server without connecting.
 func New(c Config) (*Server, error) {
+	stet, err := client.New(client.Config{Controllers: []string{c.Address}, Identity: c.Identity.PEM()})
+	if err != nil {
+		return nil, err
+	}
 	controllers, err := rpc.NewControllers(c.Identity, []string{c.Address})
 	if err != nil {
 		return nil, err
 	}
 	return &Server{
-		stet: c.Client, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		stet: stet, controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		gateways: rpc.NewTransport(c.Identity, pki.Gateway),
 		secret:   c.Secret, share: c.Share, signers: semaphore.NewWeighted(maxSigners), searches: semaphore.NewWeighted(1),
 	}, nil
@@ -60,6 +63,7 @@ func New(c Config) (*Server, error) {
 
 // Close drops its connections.
 func (s *Server) Close() {
+	s.stet.Close()
 	s.controllers.Close()
 	s.gateways.CloseIdleConnections()
 }
