@@ -30,3 +30,8 @@ Karpenter's `pkg/utils/pod/scheduling.go` set two details. It does not wait for 
 - A cordon has no deadline, so it never stops an actor. A spot notice that comes as a plain cordon or as Karpenter's taint is not known to be urgent. The actors begin to move at once all the same.
 - To an autoscaler a worker's node looks idle, as the hold asks for nothing. The pool's size must come from [Stet's metric](fleet-size.md).
 - No real autoscaler was run. The test sets Karpenter's taint by hand.
+
+## Attempt to break it
+
+A second reader found, by reading, that a deadline which was withdrawn still stopped the actors when it came. Any change of the deadline now begins the drain again.
+Two finds stay. A taint's notice counts from when an operator first saw it, so it begins again at a change of operator. And a cordon and an uncordon also end a drain that an admin had begun in Stet.

@@ -42,3 +42,8 @@ It reported these:
 - A worker behind a NAT or a load balancer advertises that one's address.
 - A forced drain kept its deadline after the taint was withdrawn, and an operator's restart began each notice anew.
 - A cordon that is undone also ends a drain which an admin had begun before it.
+
+## Attempt to break it
+
+A second reader found two faults, by reading. A kept bundle was trusted on any machine and under any token, so every copy of a disk that had joined would have had one name. And behind a balancer, every worker would have advertised the balancer's address.
+A group's bundle now counts only if it is of the token's cluster and for an address of this machine. With `advertise` set, copies of a disk still share a name, and all but one exit with that cause.

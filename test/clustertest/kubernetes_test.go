@@ -66,7 +66,7 @@ func (k *kube) startOperator() {
 	})
 	nodes := operator.Nodes{
 		Release: operator.Release{Kube: k.api, Namespace: "ns", Name: "r"}, Stet: k.Client, Events: recorder{k},
-		Taints: map[string]time.Duration{"autoscaler": 0, "spot": time.Second},
+		Taints: map[string]time.Duration{"autoscaler": 0, "spot": time.Second, "maintenance": time.Hour},
 	}
 	running.Go(func() { _ = nodes.Run(ctx) })
 	k.stop = func() { cancel(); running.Wait() }
@@ -169,6 +169,17 @@ func TestAtItsNodesDeadlineAnActorWithNowhereToGoIsSaved(t *testing.T) {
 			k.expect(urls, "w2")
 		})
 	}
+}
+
+func TestADeadlineThatIsWithdrawnStopsNoActor(t *testing.T) {
+	t.Parallel()
+	k := newKube(t, 1)
+	urls := k.counting("w1", 1)
+	k.set("w1", corev1.NodeSpec{Unschedulable: true, Taints: tainted("maintenance").Taints})
+	k.awaitEvent("w1 StetDraining The node's actors are being moved, as it has the taint maintenance. It will be gone")
+	k.set("w1", cordoned)
+	k.awaitEvent("w1 StetDraining The node's actors are being moved, as it is cordoned")
+	k.expect(urls, "w1")
 }
 
 func TestAnUncordonEndsOnlyTheOperatorsOwnDrain(t *testing.T) {

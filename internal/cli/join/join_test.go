@@ -107,6 +107,23 @@ func TestEachMachineOfAGroupGetsItsOwnNameAndKeepsIt(t *testing.T) {
 	}
 }
 
+func TestAKeptBundleOfAnotherMachineOrClusterIsNotUsed(t *testing.T) {
+	s, other := newSite(t, Issuer{Lifetime: time.Hour}), newSite(t, Issuer{Lifetime: time.Hour})
+	m := s.machine("spot")
+	image := must(s.join(m))(t)
+	image.Advertise = "192.0.2.1:7305"
+	if err := m.keep(image); err != nil {
+		t.Fatal(err)
+	}
+	if clone := must(s.join(m))(t); clone.Renewable.Node == image.Renewable.Node || clone.Advertise != "127.0.0.1:7305" {
+		t.Errorf("a copy of the disk is %s at %s", clone.Renewable.Node, clone.Advertise)
+	}
+	m.Given = other.machine("new").Given
+	if name := must(other.join(m))(t).Renewable.Node; !strings.HasPrefix(name, "new-") {
+		t.Errorf("with another cluster's token it is %s", name)
+	}
+}
+
 func TestBothEndsOfAWorkerShowItsRenewedCertificate(t *testing.T) {
 	s := newSite(t, Issuer{Lifetime: time.Hour})
 	m := s.machine("spot")

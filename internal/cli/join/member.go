@@ -51,6 +51,9 @@ func (m *Member) Join(ctx context.Context, waiting func(error)) (config.File, er
 	if err == nil {
 		m.identity, err = pki.Parse([]byte(bundle.Identity))
 	}
+	if err == nil {
+		err = m.checkOwn(bundle)
+	}
 	if m.kept = err == nil; !m.kept {
 		if !errors.Is(err, fs.ErrNotExist) {
 			waiting(fmt.Errorf("the last bundle is of no use: %w", err))
@@ -82,7 +85,29 @@ func (m *Member) first(ctx context.Context, waiting func(error)) (bundle config.
 	if err != nil {
 		return bundle, fmt.Errorf("join: %w", err)
 	}
+	if err := m.checkOwn(bundle); err != nil {
+		return bundle, fmt.Errorf("%w: reach the issuers without a balancer or NAT, or set advertise", err)
+	}
 	return bundle, m.keep(bundle)
+}
+
+// checkOwn refuses a group's bundle that is another cluster's or another machine's, as in a disk's image. A pod's bundle ends with the pod.
+func (m *Member) checkOwn(bundle config.File) error {
+	if m.Given.IssuerToken != "" {
+		return nil
+	}
+	if !strings.Contains(m.Given.Identity, string(m.identity.AuthorityPEM())) {
+		return errors.New("the bundle is of another cluster than the token")
+	}
+	if m.Given.Advertise != "" {
+		return nil
+	}
+	host, _, _ := net.SplitHostPort(bundle.Advertise) // The issuer has joined the two.
+	l, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		return fmt.Errorf("the bundle is for %s, which is not an address of this machine", host)
+	}
+	return l.Close()
 }
 
 func (m *Member) keep(bundle config.File) error {

@@ -65,7 +65,9 @@ func (t *term) pursue(ctx context.Context, name string, f *facts, c call, deadli
 		case last.succeeded() != f.done: // The facts are older than its end.
 			return
 		case !last.over():
-			if sooner := !deadline.IsZero() && (last.deadline.IsZero() || deadline.Before(last.deadline)); last.call != c || sooner {
+			// A hold's deadline ends with the hold, and the last saves must go on then.
+			stopping := !last.deadline.IsZero() && time.Until(last.deadline) < lastSave
+			if last.call != c || !deadline.Equal(last.deadline) && !stopping {
 				last.cancel()
 			}
 			return

@@ -12,7 +12,7 @@ type entry string
 const (
 	unlisted entry = ""
 	serving  entry = "serving"
-	// draining is noted before the drain begins. So a drain that an admin has begun with 'stet node drain' is never ended here.
+	// draining is noted before the drain begins. So an admin's 'stet node drain' of a node that never leaves is not ended here.
 	draining entry = "draining"
 )
 
