@@ -68,6 +68,7 @@ Only the chosen ones were built, apart from that of moves.
 | A slow store spaces only commits | The scheduler's simulation, with 0.6 s for each request: the age of the newest cut elsewhere | | 0.63 s |
 | An outage, a burst or a restart at any step | `test/sim`: the age of what a death would restore, for a small actor | The outage's length, by reading | Under 5 s; 9 s with a restart |
 | Commits from the spool have a rank of their own | The scheduler's simulation: nine fills of 200 to 360 MB at 20 MB/s. Their mean time to the store; a new actor's first generation | 117 s; 68 s | 71 s; 8 s |
+| A burst is committed when it is over | A Python actor with four bursts of 160 MiB of passing memory and 160 MiB of files. The bytes that its commits stored, one run each, at 91db3e19 and with the change | 1,489 MB | 689 MB |
 
 Timed alternately with d18bb8b5 at half size, three runs each, a hot actor lost 2.1 to 4.7 s against 2.3 to 6.0. Typical and idle ones, and the pauses, were alike.
 
@@ -84,9 +85,12 @@ A crash in the seconds in which the store fails is left as a known issue.
 
 A move's rounds are ordinary jobs of the two lanes, so the separate way in which a hot actor's round went through the spool is gone.
 To replace the rounds by the follower's stream would delete `life/rounds.go` only for targets that are the follower, and a drain must be able to choose any. It would also put the whole backlog's upload into the blackout, since the swap that hands the actor over must name a stored cut.
+[Earlier runs](hot-actors.md#the-two-designs) stored a hot actor's backlog in 1.2 to 1.8 s on a quiet machine, and in 3.1 to 7.1 s on a busy one. Its whole blackout [with rounds](warm-moves.md#slowing-a-hot-actor) is 1.6 to 2.6 s. So the rounds stay. The two were not timed side by side.
 
 ## What went wrong
 
+- **The bursting row first got worse.** With six bursters and all roles on one disk of 78 GB, the worst lost 66 s or more at db044f62, against 23 to 52 s at d18bb8b5. A burst now lay in the spool and on the follower as well as three times in the store.
+  The disk filled, followers refused cuts, and takeovers' uploads missed their deadlines. We had also kept committing a burst's cuts at once, the first of them unpaid, with memory that was gone seconds later.
 - **Ranks by size failed on a narrow window.** Commits from the spool had no rank. On a fleet with an overloaded store, packs shrank to 512 KiB, so they counted as small and held up every other cut. One new actor had no generation after 175 s. With the takeovers' own troubles, typical actors lost 110 to 430 s.
   Our first fix ranked each pack by its commit's remaining bytes, and gave 111 s in place of 117: the differences were smaller than the queue. One fixed rank for each commit gave the 71 s.
 - **An instance had to commit before it could spool.** We kept that rule from caution. The checker then found actors without a cut through an outage that began 1 and 3 s after their moves. Only an actor without any generation has that gap now.

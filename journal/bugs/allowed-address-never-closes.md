@@ -23,6 +23,11 @@ The check is worth nothing if the actor can go round it. It could, by using up i
 
 **Tests.** `TestOnlyTheAllowedSitesAreAskedFor` feeds 22 outputs in pieces of three sizes. `TestAnAllowedNameOpensNoOtherSiteAtItsAddress` uses curl on a cluster. No real CDN was used.
 
+### Attempt to break it
+
+A model that had not written the check fed it eleven outputs. Three named another site and passed: a warning alert before the ClientHello, a ClientHello after Postgres's `SSLRequest`, and a `Host` that differed from an absolute URL.
+Sound ones were reset too: an access log over syslog, a path with a bare `%`, and a line with `HTTP/1` after an upgrade. It ran no real server through an egress node.
+
 ## An address whose name has moved on
 
 **Attempt.** I had each answer close the addresses of its name that it lacked. That test then passed. But a name that gives a few of its many addresses at a time, as load balancers do, had its open connection reset by the next lookup.

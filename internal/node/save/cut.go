@@ -76,7 +76,7 @@ func (m *Machine) place(r Result) {
 	case c.job.whole:
 		m.lend(Patience + time.Duration(float64(r.Size+backlog.StoredBytes)/leastRate*float64(time.Second)))
 	case r.Size+backlog.StoredBytes > mostLent:
-		m.spool(true)
+		m.spool(c.job.Purpose != Routine) // The scheduler knows its size only now.
 	default:
 		m.lend(Patience)
 	}

@@ -288,3 +288,10 @@ func TestADamagedSpoolIsReplacedWithoutWaitingForTheBudget(t *testing.T) {
 	r.finish(Upload)
 	r.expect(direct)
 }
+
+func TestTheSchedulerDecidesAgainAboutARoutineCutThatIsLarge(t *testing.T) {
+	r := newRig(t)
+	r.size = mostLent + 1
+	r.Granted(sched.Job{})
+	r.expect("examine capture spool settle")
+}

@@ -28,6 +28,8 @@ const (
 	hotPace = 6e6
 	// followerAim is the time between a hot actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.
 	followerAim, followerRate = 3 * time.Second, 400e6
+	// Cuts of over burstSize make a burst. Much of what it writes is gone at its end, so its commit waits for that, for burstPatience at most.
+	burstSize, burstPatience = 16 << 20, 15 * time.Second
 	// A cut waits commitGrace at most to be committed at once, which spares it the spool.
 	commitGrace = 300 * time.Millisecond
 	// A follower that has lagged counts as lagging for lagMemory, if it is sent nothing more.

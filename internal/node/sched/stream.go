@@ -26,6 +26,8 @@ type stream struct {
 	rewritten, paces [2]float64
 	// filling is [Outcome.filling] for the last, and burst says that the store lacks a large one.
 	filling, burst bool
+	// bursting is since when each cut has been one of a burst, or zero.
+	bursting time.Time
 
 	// delivering counts the cuts that the follower is being sent, since sentAt. lagged is when the last has failed or come late, or zero.
 	delivering     int
@@ -122,6 +124,11 @@ func (a *Actor) notePace(o Outcome) {
 	a.rewritten = [2]float64{a.rewritten[1], o.cost()}
 	a.paces = [2]float64{a.paces[1], o.cost() / max(a.began.Sub(a.saved), aim).Seconds()}
 	a.filling = o.filling()
+	if o.Stored <= burstSize {
+		a.bursting = time.Time{}
+	} else if a.bursting.IsZero() {
+		a.bursting = a.began
+	}
 }
 
 func (a *Actor) hot() bool { return min(a.paces[0], a.paces[1]) > hotPace }
@@ -166,6 +173,15 @@ func (a *Actor) commitAge(now time.Time, r Rates) time.Duration {
 	return r.Commit
 }
 
+// commitDue returns when the actor's next routine commit may begin.
+func (a *Actor) commitDue(now time.Time, r Rates) time.Time {
+	due := later(a.committed.Add(a.commitAge(now, r)), a.recommit.until)
+	if a.ahead && a.Sooner && !a.first && !a.bursting.IsZero() && !a.Lags(now) && a.lacked <= mostBacklog {
+		return later(due, a.bursting.Add(burstPatience))
+	}
+	return due
+}
+
 // streamDue returns when the actor's next cut is due if it goes to the follower, given when it is otherwise.
 func (a *Actor) streamDue(due time.Time, followerPeriod time.Duration) time.Time {
 	slowest := a.saved.Add(max(followerAim, min(pauseShare*a.pause, a.Interval)))
@@ -188,7 +204,7 @@ func (a *Actor) schedule(now time.Time, affordable, followerPeriod time.Duration
 	due := a.due(affordable)
 	a.deadline, a.commitFrom, a.spools = due, time.Time{}, false
 	if a.streams() {
-		a.streamAt, a.commitFrom = a.streamDue(due, followerPeriod), later(a.committed.Add(a.commitAge(now, r)), a.recommit.until)
+		a.streamAt, a.commitFrom = a.streamDue(due, followerPeriod), a.commitDue(now, r)
 		if a.streamAt.Before(due) {
 			due = a.streamAt
 		}

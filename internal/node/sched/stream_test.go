@@ -50,7 +50,7 @@ func (s *streamer) behind(o Outcome) Outcome {
 	return o
 }
 
-// grant spools a large cut before its commit, as package save does.
+// grant spools a large cut, as package save does.
 func (s *streamer) grant(job Job) {
 	s.noteAge()
 	size := s.load.after(s.now.Sub(later(s.held, s.spooled)))
@@ -60,7 +60,7 @@ func (s *streamer) grant(job Job) {
 	case !job.Provisional && (!s.actor.followed || size <= 16<<20 || job.Limit > 0):
 		s.program.grant(job)
 	case s.plan.Begin(s.actor, 0):
-		at := s.now
+		at, requested := s.now, !job.Provisional && s.actor.answering
 		s.world.after(s.cutTime+seconds(size/1e9), func() {
 			s.spooled, s.streamed, s.cuts = at, s.streamed+size, s.cuts+1
 			if s.filled {
@@ -68,8 +68,8 @@ func (s *streamer) grant(job Job) {
 			}
 			s.plan.Captured(s.now, s.actor, uint64(size))
 			s.deliver(at, size)
-			s.end(s.behind(Outcome{Provisional: true, Committing: !job.Provisional, Stored: uint64(size), Pause: s.cutTime}))
-			if !job.Provisional {
+			s.end(s.behind(Outcome{Provisional: true, Committing: requested, Stored: uint64(size), Pause: s.cutTime}))
+			if requested {
 				s.commitNewest()
 			}
 		})
@@ -256,6 +256,7 @@ func TestACommitBorrowsOnceABurstIsOver(t *testing.T) {
 		p.Followed(a, true)
 		p.End(now, a, Outcome{Committed: true})
 		p.End(now, a, Outcome{Provisional: true, Ahead: true, Stored: 50e6, Backlog: 50e6})
+		a.bursting = now.Add(-burstPatience) // Only the budget holds its commit up.
 		now, c.last.Provisional, c.last.Ahead = now.Add(followerAim), true, true
 		p.Step(now, Uplink{})
 		p.End(now, a, c.last)
@@ -430,5 +431,32 @@ func TestOnASlowLinkFollowedCommitsEndOneByOneAndAfterAFirstCut(t *testing.T) {
 	t.Logf("they are committed after %v on average, and a new actor after %v", mean, first)
 	if mean < 0 || mean > 90*time.Second || first < 0 || first > 15*time.Second {
 		t.Error("that is too late")
+	}
+}
+
+func TestABurstIsCommittedOnceItIsOverOrHasLastedLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		last   Outcome
+		after  time.Duration
+		lags   bool
+		begins bool
+	}{
+		"it goes on":        {Outcome{Stored: 500e6, Grown: 500e6}, followerAim, false, false},
+		"it is over":        {Outcome{Stored: 1e6}, followerAim, false, true},
+		"it has lasted":     {Outcome{Stored: 500e6, Grown: 500e6}, burstPatience, false, true},
+		"its follower lags": {Outcome{Stored: 500e6, Grown: 500e6}, followerAim, true, true},
+	} {
+		now := time.Unix(1e9, 0)
+		p := NewPlan(now, reference(budgetRate))
+		a := p.Join(now, Terms{Interval: 5 * time.Second, Sooner: true, Followed: true})
+		p.End(now, a, Outcome{Committed: true})
+		p.End(now, a, Outcome{Provisional: true, Ahead: true, Stored: 500e6, Grown: 500e6, Growth: 500e6})
+		now, c.last.Provisional, c.last.Ahead, c.last.Growth = now.Add(c.after), true, true, 1e9
+		p.End(now, a, c.last)
+		p.Delivering(now, a)
+		p.Delivered(now, a, c.lags)
+		if jobs, _ := p.Step(now, Uplink{}); slices.Contains(jobs, Job{Actor: a, Kind: Commit}) != c.begins {
+			t.Errorf("%s: the jobs are %+v", name, jobs)
+		}
 	}
 }
