@@ -20,4 +20,6 @@ In a trial of the last, one rush took 641 ms, with a longest wait of 138.
 
 Not built: having a worker that has been late keep longer leases from the store. It would cover any cause of a stall, but a real death of that worker would then be noticed 3.5 s later.
 
+A model that read the fix found that the monitor was made ordinary early in a switch. It now comes last but one. The figures are from before that.
+
 **Test.** `TestTheThreadThatEndsARushOutranksAllThatAreStillInIt` checks the priorities during a switch.

@@ -19,9 +19,12 @@ It holds nothing back, which would have upset the stream's offsets. It refuses t
 
 The check is worth nothing if the actor can go round it. It could, by using up its share of the egress node and so being connected directly, or by QUIC. Both are now refused.
 
-**Not covered:** workers without egress nodes; fronting, also by a handshake without a name; an encrypted ClientHello under an allowed outer name; HTTP/2 without TLS; QUIC on another port than 443. A connection keeps the hosts that the rules had when it was made.
+**Not covered:** workers without egress nodes; fronting, also by a handshake without a name; an encrypted ClientHello under an allowed outer name; HTTP/2 without TLS; TLS that begins within another protocol than PostgreSQL's; QUIC on another port than 443. A connection keeps the hosts that the rules had when it was made.
 
-**Tests.** `TestOnlyTheAllowedSitesAreAskedFor` feeds 22 outputs in pieces of three sizes. `TestAnAllowedNameOpensNoOtherSiteAtItsAddress` uses curl on a cluster. No real CDN was used.
+**Tests.** `TestOnlyTheAllowedSitesAreAskedFor` feeds 31 outputs in pieces of three sizes. `TestAnAllowedNameOpensNoOtherSiteAtItsAddress` uses curl on a cluster. No real CDN was used.
+
+**Attempt to break it,** by a model that had not written it. It went round the check in three ways: an alert before the ClientHello, PostgreSQL's request for TLS, and an allowed URL with another `Host`. It had two sound streams reset: a line of syslog that quotes a request, and a path with a bare `%`. Those five are fixed.
+One stays: after an upgrade to raw bytes, a first line that looks like a request is still read as one, since the node does not see whether the server has agreed.
 
 ### Attempt to break it
 

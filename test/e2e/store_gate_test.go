@@ -29,7 +29,8 @@ const (
 	passAll passage = iota
 	// holdPacks keeps uploads waiting. A swap of a head still lands, unless it needs one of those.
 	holdPacks
-	// holdHeads keeps the calls for heads waiting too, which a worker takes for an outage. So no deadline of an adoption passes.
+	// holdHeads lets one swap through, and then keeps the calls for heads waiting too. A worker that has claimed
+	// a head takes that for an outage, so the deadline of its adoption never passes.
 	holdHeads
 	// refusePacks fails uploads.
 	refusePacks
@@ -38,6 +39,7 @@ const (
 // A storeGate stands between one worker and the store.
 type storeGate struct {
 	passage atomic.Int32
+	swapped atomic.Bool
 	store   http.Handler
 }
 
@@ -78,12 +80,16 @@ func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	}
 	uploads := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/data/")
+	ofHead := strings.Contains(r.URL.Path, "/heads/")
 	for {
 		switch p := passage(g.passage.Load()); {
 		case p == refusePacks && uploads:
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 			return
-		case p == passAll, !uploads && (p != holdHeads || !strings.Contains(r.URL.Path, "/heads/")):
+		case p == passAll, !uploads && (p != holdHeads || !ofHead || !g.swapped.Load()):
+			if p == holdHeads && ofHead && r.Method == http.MethodPut {
+				g.swapped.Store(true)
+			}
 			g.store.ServeHTTP(w, r)
 			return
 		}

@@ -109,7 +109,7 @@ func runUnheard(t *testing.T, up, run string, last func(a *unheardActor, pooled 
 	c.Checkpoint("a")
 
 	owner.set(holdPacks)
-	a.gate.set(holdPacks)
+	a.gate.set(holdHeads)
 	a.before = awaitFollower(c, "a")
 	if last != nil {
 		c.Run("fault", "isolate", "worker-1", "--from=worker-2")
@@ -117,7 +117,6 @@ func runUnheard(t *testing.T, up, run string, last func(a *unheardActor, pooled 
 	}
 	c.Run("fault", "wipe", "worker-1")
 	a.awaitInside("restored from")
-	a.gate.set(holdHeads)
 	return a
 }
 

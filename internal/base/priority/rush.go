@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -121,7 +122,7 @@ func setPolicy(policy, priority uint32) error {
 	})
 }
 
-// monitor returns the thread with which Go preempts goroutines, or 0. Among equals it would wait 100 ms for each turn, and so
+// monitor returns the thread with which Go preempts goroutines, or 0 for the calling one. Among equals it would wait 100 ms for each turn, and so
 // would the goroutine that ends a rush. It is the first that the runtime starts, and the kernel lists threads by their age.
 var monitor = sync.OnceValue(func() (tid int) {
 	threads, err := os.Open("/proc/self/task")
@@ -135,20 +136,23 @@ var monitor = sync.OnceValue(func() (tid int) {
 	return tid
 })
 
-// switchThreads calls set for every thread. The calling one outranks a rush meanwhile, and comes last. Were it ever ordinary while
-// others are not, they could keep it from every processor, and the rush would not end. See journal/bugs/a-rush-that-cannot-end.md.
+// switchThreads calls set for every thread. The calling one and the monitor outrank a rush meanwhile, and come last. Were they
+// ordinary while others are not, those could keep them from every processor, and the rush would not end. See journal/bugs/a-rush-that-cannot-end.md.
 func switchThreads(set func(tid int) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	self := unix.Gettid()
-	_ = setThread(self, unix.SCHED_RR, aboveRush) // Where that is refused, so is a rush.
+	last := []int{monitor(), self}
+	for _, tid := range last {
+		_ = setThread(tid, unix.SCHED_RR, aboveRush) // Where that is refused, so is a rush.
+	}
 	err := eachThread(func(tid int) error {
-		if tid == self {
+		if slices.Contains(last, tid) {
 			return nil
 		}
 		return set(tid)
 	})
-	return errors.Join(err, set(self))
+	return errors.Join(err, set(monitor()), set(self))
 }
 
 // setThread keeps the thread's nice value.

@@ -26,8 +26,8 @@ func TestTheThreadThatEndsARushOutranksAllThatAreStillInIt(t *testing.T) {
 		t.Errorf("in a rush this thread has the priority %d, and Go's monitor %d", rank(self), rank(monitor()))
 	}
 	err := switchThreads(func(tid int) error {
-		if switched++; rank(self) != aboveRush {
-			t.Errorf("thread %d is switched by one with the priority %d", tid, rank(self))
+		if switched++; rank(self) != aboveRush || tid != self && rank(monitor()) != aboveRush {
+			t.Errorf("thread %d is switched by one with the priority %d, while Go's monitor has %d", tid, rank(self), rank(monitor()))
 		}
 		return setThread(tid, unix.SCHED_NORMAL, 0)
 	})

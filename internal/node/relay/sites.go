@@ -28,15 +28,13 @@ import (
 // longestLine bounds the first line of a request, and longestHead that with its headers, or a ClientHello. Common servers take less.
 const longestLine, longestHead = 64 << 10, 256 << 10
 
-// http2Preface is the first line of HTTP/2, whose requests are not read.
-const http2Preface = "PRI * HTTP/2.0\r\n"
+// http2Preface is the first line of HTTP/2, whose requests are not read. With postgresTLS a client of PostgreSQL asks to go on in TLS.
+const http2Preface, postgresTLS = "PRI * HTTP/2.0\r\n", "\x00\x00\x00\x08\x04\xd2\x16\x2f"
 
 var (
-	// helloStart begins a TLS record of the handshake.
-	helloStart = []byte{0x16, 0x03}
-	// requestStart matches a method and the beginning of a path or a URL, and requestLine any line that a server might take for a request.
-	requestStart = regexp.MustCompile(`^[!-~]+\s+(/|\w+://)`)
-	requestLine  = regexp.MustCompile(`(?i)^[!-~]+\s.*HTTP/`)
+	// requestStart matches a request's method and target. Its groups are the target, and the host that a CONNECT or a URL has there.
+	requestStart = regexp.MustCompile(`(?i)^(?:CONNECT\s+((\S+))|[\w!#$%&'*+.^|~-]+\s+([/*]\S*|\w+://([^/?#\s]*)\S*))`)
+	httpVersion  = regexp.MustCompile(`(?i)\sHTTP/`)
 )
 
 // A siteCheck follows the output of one connection. Its methods take turns.
@@ -103,19 +101,21 @@ func (c *siteCheck) parse() error {
 		limited.N = longestHead
 		line, err := peekLine(output)
 		switch {
-		case bytes.HasPrefix(line, helloStart):
-			return c.parseHello(output)
-		case errors.Is(err, bufio.ErrBufferFull) && requestStart.Match(line):
+		case string(line) == postgresTLS:
+			_, _ = output.Discard(len(line)) // It is in the buffer.
+			continue
+		case beginsRecord(line):
+			return c.parseHello(output, line[1] == 3)
+		case !requestStart.Match(line), string(line) == http2Preface:
+			return nil
+		case errors.Is(err, bufio.ErrBufferFull):
 			return errors.New("a request's first line is too long")
-		case !requestLine.Match(line), string(line) == http2Preface:
+		case !httpVersion.Match(line):
 			return nil
 		}
-		request, err := http.ReadRequest(output)
-		if err == nil {
-			err = c.allow((&url.URL{Host: request.Host}).Hostname())
-		}
+		body, err := c.parseRequest(output, line)
 		if limited.N = math.MaxInt64; err == nil {
-			_, err = io.Copy(io.Discard, request.Body)
+			_, err = io.Copy(io.Discard, body)
 		}
 		if err != nil {
 			return err
@@ -123,9 +123,9 @@ func (c *siteCheck) parse() error {
 	}
 }
 
-// peekLine skips the white space that servers allow before a request. It returns the line that follows, or the start of a TLS handshake.
+// peekLine skips the white space that servers allow before a request. It returns the line that follows, or the start of TLS.
 func peekLine(r *bufio.Reader) (line []byte, err error) {
-	for err == nil && !bytes.HasPrefix(line, helloStart) && !bytes.HasSuffix(line, []byte("\n")) {
+	for err == nil && !beginsRecord(line) && string(line) != postgresTLS && !bytes.HasSuffix(line, []byte("\n")) {
 		if line, err = r.Peek(len(line) + 1); len(line) == 1 && unicode.IsSpace(rune(line[0])) {
 			_, err = r.Discard(1)
 			line = nil
@@ -134,21 +134,45 @@ func peekLine(r *bufio.Reader) (line []byte, err error) {
 	return line, err
 }
 
-// parseHello has package tls read the ClientHello, and goes no further with the handshake.
-func (c *siteCheck) parseHello(output io.Reader) error {
+// beginsRecord reports whether some server may take p for the start of a TLS record. An alert can come before the ClientHello.
+func beginsRecord(p []byte) bool { return len(p) >= 2 && p[0] >= 0x14 && p[0] <= 0x17 && p[1] < 0x10 }
+
+// parseRequest checks the head of the request whose line has been peeked at.
+func (c *siteCheck) parseRequest(output *bufio.Reader, line []byte) (body io.Reader, _ error) {
+	parts := requestStart.FindSubmatch(line)
+	if err := c.allow(string(parts[2]) + string(parts[4])); err != nil {
+		return nil, err
+	}
+	// The target is overwritten in the buffer. Package http would refuse some that servers take, and hide the Host header behind a URL's host.
+	for _, target := range [][]byte{parts[1], parts[3]} {
+		copy(target, strings.Repeat("/", len(target)))
+	}
+	request, err := http.ReadRequest(output)
+	if err != nil {
+		return nil, err
+	}
+	return request.Body, c.allow(request.Host)
+}
+
+// parseHello has package tls read the ClientHello, and goes no further with the handshake. Unless the output is surely TLS, it may be another protocol's.
+func (c *siteCheck) parseHello(output io.Reader, surely bool) error {
 	var name *string
 	err := tls.Server(listenOnly{Reader: output}, &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		name = &hello.ServerName
 		return nil, io.EOF
 	}}).HandshakeContext(context.Background())
-	if name == nil {
+	switch {
+	case name != nil:
+		return c.allow(*name)
+	case surely:
 		return err
 	}
-	return c.allow(*name)
+	return nil
 }
 
-// allow lets an empty name or an address pass, as those choose no site.
-func (c *siteCheck) allow(name string) error {
+// allow takes a host, which may have a port. An empty one or an address passes, as those choose no site.
+func (c *siteCheck) allow(host string) error {
+	name := (&url.URL{Host: host}).Hostname()
 	if _, err := netip.ParseAddr(name); err == nil || name == "" || c.allowed.Names(strings.ToLower(strings.TrimSuffix(name, "."))) {
 		return nil
 	}
