@@ -69,3 +69,12 @@ At a load of 88, `stet run --template` took 441 to 592 ms on a worker that had t
 E2B's own tests that build (`build`, `tags`, `backgroundBuild`, `exists`, `runCmd`, `makeSymlink`, of 2.68, with the package 2.70) ran with Debian standing in for `ubuntu:22.04`. Of the 16 that reach a server, 14 passed. One found that the tag `:x` was accepted, which is mended, and one expects E2B's own words for an unknown user.
 
 BuildKit's parser and this feature add 3.4 MB to the binary, and under 1 ms to its start. Version 0.28 was taken because later ones raise the version of Go.
+
+## Attempt to break it
+
+A second reader built 20 Dockerfiles on a BusyBox base, on a cluster with `--as-s3` (9317da58). They had moved and replaced directories, hard links, set-user-id files, ids up to 2,147,483,646, copies through links and over existing directories, nested cache mounts, stages and missing sources.
+A cached build gave the same tree as the first, and a changed mode, link or empty directory missed the cache. Two builds at once outlived a worker's death, and ran no line twice.
+An actor whose template had been removed and pruned went through a failover from its follower's cut, a fork, an export and an import with its files whole.
+
+It found that a step's holes were packed as zeros: `truncate -s 3G` had not ended after 45 s, and 292 GiB, the size of the `lastlog` that `useradd -u 1000680000` makes, showed neither progress nor an error in 25 s.
+It also noted that `stet cp` makes root's files in a template that has a `USER`, as the manual says.
