@@ -96,6 +96,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Keep each actor's deadline in the kernel](fence-in-the-kernel.md)
 - [Rebuilding during the lease's wait](standbys.md)
 - [Keeping packs on the likely successor](followers.md)
+- [Followers on any S3 service](followers-on-s3.md)
 - [A benchmark at the customer's size](true-benchmark.md)
 - [Hot actors: to the store, or to the successor](hot-actors.md)
 - [The wave of rebuilds](wave-of-rebuilds.md)

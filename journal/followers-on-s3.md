@@ -1,0 +1,78 @@
+# Followers on any S3 service
+
+## Problem
+
+On another maker's store, d18bb8b5 gave no actor a follower and committed each every 5 s. A host's death lost 5 s, or minutes of a hot actor, and every restore was cold. Production would mostly run there.
+Copying the design for Stet's own store would not do. A cloud bills each request and each byte between zones: by our estimate, followers in other zones and commits every 0.7 s come to $672M a year for the planned fleet, whose workers cost $33M.
+
+## Rehearsing it
+
+| Option | Outcome |
+|---|---|
+| The client ignores the store's hints, and sleeps | Not built. It could not run an earlier release, and nothing would notice a call that is not S3 |
+| A proxy in the hub | Not built. It doubles the cost of TLS on a machine that is being measured |
+| **The store's nodes drop their hints, refuse their own calls and wait 40 ms** | Kept (8f2345b6). They also count what a cloud would bill |
+
+The directory remembers `--as-s3` by naming no `store-peers`, as a real one would. So d18bb8b5 runs there unchanged, through `--stet`, and cannot drop the setting.
+
+## Choices
+
+- **The leader tells workers what the store is**, with their followers. A worker could tell from the store's answers, but not while that is down. Until it is told, it commits as on Stet's own store, which costs only requests.
+- **`--interval` keeps its meaning**, the age of the last commit, and no longer costs an actor its follower. Before, `--interval 2s` made a hot actor lose minutes. An actor that d18bb8b5 stored on S3 cannot be told from one with `--interval 5s`, so it keeps that promise and gains a follower.
+- **A worker alone in its zone is followed from another.** That bills bytes, but the loss matters more.
+- **Workers are paired by version.** An owner without a peer of its version is told of no follower, so neither side depends on the other's refusal. The stranger still keeps a copy of what is stored.
+- **A fed follower follows offers, not heads.** Reading the head every 5 s, as a follower that is sent cuts did, would be 30,000 requests a second in the fleet. Each offer names the last commit, whose packs the owner has sent.
+- **Being ahead of the store no longer means hot.** On S3 every actor is. That test would have moved actors off every worker, given each follower every key, and updated a mirror at every cut.
+
+### Dealing out followers
+
+| Option | Outcome |
+|---|---|
+| Every record names its follower | Not built: a write for each start, and 100,000 in a zone's loss |
+| Spread a worker's actors by a greedy pass in each round, with no state | Not built: one actor's arrival moves its neighbours' copies |
+| Give an actor another follower as soon as it turns hot beside a neighbour | Not built: a burst is over before the new one has the copy, and a death meanwhile restores cold |
+| **Hash, and name the followers of busy actors. Part neighbours after 30 s** | Kept (986f8368) |
+
+A slow follower is found by its owner and replaced for that one actor, since the owner may be the slow one. The waits double, so an owner that complains of everyone gets at most five in ten minutes.
+
+`BenchmarkARoundOfFollowers` has 150,000 actors on 2,000 workers. A round comes once a minute, and at each loss of a follower. These are two runs each, at a load of 44 on 32 cores:
+
+| | de328d9d, on its own store | 986f8368 |
+|---|---|---|
+| The scheduler is held, s | 0.17, 0.20 | 0.24, 0.28 |
+| The same, in the first rounds | 0.15, 0.23 | 0.46, 0.56 |
+| Outside its lock, s | 0.65, 0.78 | 0.75, 1.0 |
+| Writes to the index, once | 6,082 in one round | 60,286 in 15 |
+
+That leaves out the reports, in which each actor's holder comes and goes at each commit. No fleet of that size was run.
+
+## The bill
+
+`BenchmarkTheBillOfS3` runs a few C agents of one pace with `--as-s3`, waits 5 minutes and counts for 6. Each figure is for one agent and minute, from one run on a loaded machine. The new release is 9317da58, and 0fde7816 for the hot agent.
+
+| Agent | Release | Puts of packs | Swaps | Reads of packs | Reads of heads | Deletions | MB put | MB read | MB to its follower |
+|---|---|---|---|---|---|---|---|---|---|
+| Idle, 64 MiB | d18bb8b5 | 12.6 | 12.5 | 0.7 | 7.5 | 10 | 0.09 | 0 | |
+| | New | 2.0 | 2.0 | 0 | 0.75 | 0.6 | 0.03 | 0 | 0.56 |
+| Typical, 256 MiB at 5 MiB/s | d18bb8b5 | 41 | 13.4 | 508 | 6.6 | 41 | 104 | 106 | |
+| | New | 18 | 2.0 | 39 | 2.3 | 17 | 66 | 61 | 199 |
+| Hot, 64 MiB at 24 MiB/s | d18bb8b5 | 131 | 13.3 | 650 | 13 | 130 | 395 | 215 | |
+| | New | 8.8 | 0.5 | 0 | 0.7 | 5.7 | 34 | 0 | 620 |
+
+In a trace of five minutes of the typical agents, every read of a pack came from the owner, and none from a follower. The nodes themselves made about 920 reads a minute in either release, mostly under `access/`.
+The fleet's 144,000 idle and typical actors would pay $13.7M a year for puts and $6.0M for reads before, and $3.8M and $0.5M now. This hot agent is too small to extrapolate from.
+
+## What went wrong
+
+- **The first count was too short.** It ended after five minutes, just as compaction began. A commit that empties stored packs then made one request for each frame: 1,285 for two commits, in 7 s. Fetching them first, across gaps of 64 KiB, left 134 a minute for each agent, and across 512 KiB 39.
+- **A follower that placement passes over is worse than none.** After one slow takeover a worker was the last choice for five minutes, and still followed most actors: 20 of 24 takeovers committed there and restored cold elsewhere. On 16 machines, typical actors went to an empty worker without their copies, and took 13 to 19 s in place of 2.5.
+  Now a busy actor goes to its follower at any load, and is dealt one with the memory and disk for that.
+- **The leader did not know of the first cut on a new follower**, so a death within a heartbeat went to the old one. The test of a slow follower lost 12 s that way. Followers now report what they hold.
+- **SeaweedFS failed the store's contract**, and we first blamed its start. The contract named packs `HEAD/N`, and it cannot have an object and a folder of one name. Stet's own keys never do.
+
+## SeaweedFS and the upgrade
+
+On SeaweedFS 4.18, 16 writers added to one counter by swaps. It held exactly the 320 or 640 that had won in each of three runs, with 35 to 89 lost races. The 320 took 36 s.
+Hot, typical and idle agents went on from cuts of 0.9 to 1.3 s before their worker's death, in two runs.
+
+`TestUpgradeWithHotActorsLosesNothing` passed from d18bb8b5 on both kinds of store and in both orders, once, just after 694e1305. With the workers first, it holds deaths in the mixed state only to acknowledged checkpoints, since an old leader pairs unlike workers.
