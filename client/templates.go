@@ -25,8 +25,8 @@ func (c *Client) templates() stetv1connect.TemplateServiceClient {
 // BuildTemplate builds a recipe, and passes each line of its log to log, if that is not nil. If files is not nil, it writes the
 // tar archive that COPY reads, the same each time. The build outlives a broken connection, and is cancelled if ctx ends.
 func (c *Client) BuildTemplate(ctx context.Context, req *v1.BuildRequest, files func(io.Writer) error, log func(line string)) (_ *v1.Template, err error) {
-	if req = proto.CloneOf(req); req.Id == "" {
-		req.Id = rand.Text()[:12]
+	if req = proto.CloneOf(req); req.RequestId == "" {
+		req.RequestId = rand.Text()[:12]
 	}
 	if files != nil {
 		sum := sha256.New()
@@ -52,13 +52,13 @@ func (c *Client) BuildTemplate(ctx context.Context, req *v1.BuildRequest, files 
 		if ctx.Err() != nil {
 			ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 			defer cancel()
-			_, _ = call(ending, c, c.templates().CancelBuild, &v1.GetBuildRequest{Id: req.Id}) // It ends by itself otherwise.
+			_, _ = call(ending, c, c.templates().CancelBuild, &v1.GetBuildRequest{Id: req.RequestId}) // It ends by itself otherwise.
 		}
 	}()
 	_, err = c.StartBuild(ctx, req)
 	for read := uint32(0); err == nil; {
 		var b *v1.Build
-		b, err = call(ctx, c, c.templates().GetBuild, &v1.GetBuildRequest{Id: req.Id, LogOffset: read, Wait: true})
+		b, err = call(ctx, c, c.templates().GetBuild, &v1.GetBuildRequest{Id: req.RequestId, LogOffset: read, Wait: true})
 		for _, line := range b.GetLog() {
 			if read++; log != nil {
 				log(line.Text)

@@ -208,6 +208,7 @@ func TestEveryChangeTakesARequestID(t *testing.T) {
 	harmless := []protoreflect.Name{
 		"List", "Inspect", "Logs", "Events", "History", "Check", "Export", "DescribeKey", "ListNodes", "ScrubNode", "ListTokens", "RevokeToken", "Overview",
 		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "ListQuotas", "ReadFeed", "RunArchive", "Exec",
+		"UploadBuildFiles", "GetBuildFiles", "GetBuild", "CancelBuild", "GetTemplate", "ListTemplates",
 	}
 	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService", "GatewayService"}
 	for _, m := range procedures() {

@@ -155,12 +155,22 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	_, _, secret := c.tenant("other")
 	c.run("hidden", "")
 	id := must(owner.Run(c.ctx, specOf("hidden", "agent"), "", nil))(t).Id
+	verifyTemplates := c.plantTemplates(owner)
+	verifyTemplates()
+	defer verifyTemplates()
 	before, open, calls := c.summary(), 0, 0
 	for _, method := range procedures() {
 		path := fmt.Sprint("/", method.Parent().FullName(), "/", method.Name())
+		secret, ofTemplates := secret, method.Parent().Name() == "TemplateService"
+		if ofTemplates { // Some of these give their tenant what the next would find.
+			_, _, secret = c.tenant(strings.ToLower(string(method.Name())))
+		}
 		for _, name := range []string{"hidden", "owner/hidden", "default/hidden", "../hidden", id} {
 			req := dynamicpb.NewMessage(method.Input())
 			aimed := aim(req, name)
+			if ofTemplates {
+				aimAtTemplate(req, name)
+			}
 			if field := method.Input().Fields().ByName("path"); field != nil {
 				req.Set(field, protoreflect.ValueOfString("f"))
 			}
@@ -176,6 +186,7 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 			switch {
 			case strings.Contains(reply, "token may not call"):
 				continue
+			case ofTemplates && findsNoTemplate(method.Name(), name, reply):
 			case !aimed && slices.Contains(nameless, string(method.Name())) && !strings.Contains(reply, "hidden"):
 			case aimed && strings.Contains(name, "/") && strings.Contains(reply, "invalid name"):
 			case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give")):

@@ -141,7 +141,7 @@ func TestABuildOutlivesItsWorkerAndItsController(t *testing.T) {
 		return fmt.Sprintf("RUN echo %s >>/ran; echo %[1]s; until test -e /go-%[1]s; do sleep 0.05; done\n", name)
 	}
 	var log []string
-	_, err := c.Client().BuildTemplate(t.Context(), &v1.BuildRequest{Id: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\n" + waits("worker") + waits("leader"))}, nil, func(line string) {
+	_, err := c.Client().BuildTemplate(t.Context(), &v1.BuildRequest{RequestId: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\n" + waits("worker") + waits("leader"))}, nil, func(line string) {
 		switch log = append(log, line); {
 		case line == "worker" && slices.Index(log, line) == len(log)-1:
 			c.Checkpoint("build-b")
@@ -183,7 +183,7 @@ func TestATemplateStartsReadyAndAFailedBuildChangesNothing(t *testing.T) {
 	interrupted, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	base := strings.TrimSpace(c.Run("image", "add", from[len("FROM "):len(from)-1]))
-	_, err := c.Client().BuildTemplate(interrupted, &v1.BuildRequest{Id: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\nRUN echo on; sleep infinity")}, nil, func(line string) {
+	_, err := c.Client().BuildTemplate(interrupted, &v1.BuildRequest{RequestId: "b", Template: "t", Dockerfile: []byte("FROM " + base + "\nRUN echo on; sleep infinity")}, nil, func(line string) {
 		if line == "on" {
 			interrupt()
 		}

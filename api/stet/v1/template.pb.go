@@ -360,8 +360,8 @@ func (x *UploadBuildFilesRequest) GetData() []byte {
 
 type BuildRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 40 letters, digits and dashes, made up by the caller. Calls with one id start one build.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Up to 40 letters, digits and dashes, which are also the build's id. Calls with one start one build.
+	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// NAME or NAME:TAG, which changes when the build has succeeded. So do the further tags.
 	Template string   `protobuf:"bytes,2,opt,name=template,proto3" json:"template,omitempty"`
 	Tags     []string `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
@@ -420,9 +420,9 @@ func (*BuildRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_template_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *BuildRequest) GetId() string {
+func (x *BuildRequest) GetRequestId() string {
 	if x != nil {
-		return x.Id
+		return x.RequestId
 	}
 	return ""
 }
@@ -770,6 +770,7 @@ func (x *Build) GetTemplate() *Template {
 
 type PruneBuildCacheRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +803,13 @@ func (x *PruneBuildCacheRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PruneBuildCacheRequest.ProtoReflect.Descriptor instead.
 func (*PruneBuildCacheRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_template_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PruneBuildCacheRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type PruneBuildCacheResponse struct {
@@ -1065,9 +1073,10 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\"E\n" +
 	"\x17UploadBuildFilesRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbc\x04\n" +
-	"\fBuildRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xcb\x04\n" +
+	"\fBuildRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\btemplate\x18\x02 \x01(\tR\btemplate\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1e\n" +
 	"\n" +
@@ -1118,8 +1127,10 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"\btemplate\x18\x06 \x01(\v2\x11.stet.v1.TemplateR\btemplate\x1aJ\n" +
 	"\x04Line\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x18\n" +
-	"\x16PruneBuildCacheRequest\":\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"7\n" +
+	"\x16PruneBuildCacheRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\":\n" +
 	"\x17PruneBuildCacheResponse\x12\x1f\n" +
 	"\vfreed_bytes\x18\x01 \x01(\x03R\n" +
 	"freedBytes\"\x7f\n" +

@@ -41,7 +41,7 @@ func (b *builder) launch(ctx context.Context, image string) error {
 	r := b.request
 	b.launched = true
 	_, err := b.stet.RunWith(ctx, &v1.RunRequest{Spec: &v1.Spec{
-		Name: actorName(r.Id), Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Labels: map[string]string{buildLabel: r.Template},
+		Name: actorName(r.RequestId), Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Labels: map[string]string{buildLabel: r.Template},
 		MemoryBytes: r.MemoryBytes, Cpus: r.Cpus, DiskBytes: r.DiskBytes, Outbound: r.Outbound, Lifetime: durationpb.New(timeLimit),
 	}})
 	return err
@@ -52,7 +52,7 @@ func (b *builder) dismiss(ctx context.Context) error {
 	if !b.launched {
 		return nil
 	}
-	err := b.stet.Remove(ctx, actorName(b.request.Id))
+	err := b.stet.Remove(ctx, actorName(b.request.RequestId))
 	if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
 		b.launched, err = false, nil
 	}
@@ -75,7 +75,7 @@ func (p *prefix) Write(data []byte) (int, error) {
 func (b *builder) operate(ctx context.Context, op layer.Op, in io.Reader, out io.Writer) error {
 	var complaint prefix
 	code, err := b.stet.Exec(ctx, client.Exec{
-		Actor: actorName(b.request.Id), Args: op.Args(), Dir: "/", User: "0", Stdin: in, Stdout: out, Stderr: &complaint, Durable: true,
+		Actor: actorName(b.request.RequestId), Args: op.Args(), Dir: "/", User: "0", Stdin: in, Stdout: out, Stderr: &complaint, Durable: true,
 	})
 	if err == nil && code != 0 {
 		return refusal{errors.New(cmp.Or(strings.ToValidUTF8(complaint.String(), "?"), exitText(code)))}
@@ -129,7 +129,7 @@ func (b *builder) run(ctx context.Context, r *recipe.Run) error {
 	}
 	out, errs := b.log.output(), b.log.output()
 	code, err := b.stet.Exec(ctx, client.Exec{
-		Actor: actorName(b.request.Id), Args: args, Env: r.Env, Dir: r.Dir, User: cmp.Or(r.User, "0"), Stdout: out, Stderr: errs, Durable: true,
+		Actor: actorName(b.request.RequestId), Args: args, Env: r.Env, Dir: r.Dir, User: cmp.Or(r.User, "0"), Stdout: out, Stderr: errs, Durable: true,
 		Interrupted: func(why string) { b.log.note("%s", why) },
 	})
 	out.flush()

@@ -99,7 +99,7 @@ func (b *builder) build(ctx context.Context, r recipe.Recipe) (*v1.Template, err
 		return nil, err
 	}
 	return &v1.Template{
-		Image: m.Id, Build: b.request.Id, SizeBytes: m.SizeBytes, StoredBytes: m.StoredBytes,
+		Image: m.Id, Build: b.request.RequestId, SizeBytes: m.SizeBytes, StoredBytes: m.StoredBytes,
 		MemoryBytes: b.request.MemoryBytes, Cpus: b.request.Cpus, User: last.User, Dir: last.Dir,
 	}, nil
 }
@@ -318,7 +318,7 @@ func (b *builder) finish(ctx context.Context, c *chain, s *recipe.Stage) (m *v1.
 	if len(config.Start)+len(config.Ready) > 0 {
 		b.log.note("trying the start")
 		if err = b.launch(ctx, m.Id); err == nil {
-			err = b.Start(ctx, actorName(b.request.Id), config)
+			err = b.Start(ctx, actorName(b.request.RequestId), config)
 		}
 		if err != nil {
 			return nil, err

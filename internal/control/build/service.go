@@ -199,7 +199,7 @@ func checkRequest(r *v1.BuildRequest) error {
 	if err != nil {
 		return err
 	}
-	actor := spec.Actor{Name: actorName(r.Id), Args: []string{"sh", r.Start, r.Ready}, Memory: r.MemoryBytes, CPUs: r.Cpus, Disk: r.DiskBytes}.WithDefaults()
+	actor := spec.Actor{Name: actorName(r.RequestId), Args: []string{"sh", r.Start, r.Ready}, Memory: r.MemoryBytes, CPUs: r.Cpus, Disk: r.DiskBytes}.WithDefaults()
 	if _, err = spec.ParseOutbound(r.Outbound.GetAllow()); err == nil {
 		err = actor.Validate()
 	}
@@ -222,28 +222,28 @@ func recipeOf(r *v1.BuildRequest) (recipe.Recipe, error) {
 
 // ReserveBuild implements the API.
 func (s *Service) ReserveBuild(ctx context.Context, req *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error) {
-	if err := cmp.Or(checkID(req.Msg.Id), checkRequest(req.Msg), s.admit(ctx)); err != nil {
+	if err := cmp.Or(checkID(req.Msg.RequestId), checkRequest(req.Msg), s.admit(ctx)); err != nil {
 		return nil, err
 	} else if len(req.Msg.Dockerfile) > 0 || req.Msg.Steps != nil {
 		return nil, invalid("the request has a recipe: give that to StartBuild")
 	}
-	stored, err := s.editBuild(ctx, req.Msg.Id, func(stored *v1.StoredBuild) error {
+	stored, err := s.editBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
 		if stored.Build.State != "" {
 			return templates.ErrUnchanged
 		}
 		stored.Request, stored.Build.State = req.Msg, waiting
 		return nil
 	})
-	return connect.NewResponse(&v1.Build{Id: req.Msg.Id, State: stored.GetBuild().GetState()}), err
+	return connect.NewResponse(&v1.Build{Id: req.Msg.RequestId, State: stored.GetBuild().GetState()}), err
 }
 
 // StartBuild implements the API.
 func (s *Service) StartBuild(ctx context.Context, req *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error) {
 	tenant := caller.Tenant(ctx)
-	if err := cmp.Or(checkID(req.Msg.Id), s.admit(ctx)); err != nil {
+	if err := cmp.Or(checkID(req.Msg.RequestId), s.admit(ctx)); err != nil {
 		return nil, err
 	}
-	stored, err := s.editBuild(ctx, req.Msg.Id, func(stored *v1.StoredBuild) error {
+	stored, err := s.editBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
 		if stored.Build.State != "" && stored.Build.State != waiting {
 			return templates.ErrUnchanged
 		}
@@ -266,7 +266,7 @@ func (s *Service) StartBuild(ctx context.Context, req *connect.Request[v1.BuildR
 		}
 		s.takeUp(tenant, stored)
 	}
-	return connect.NewResponse(&v1.Build{Id: req.Msg.Id, State: stored.Build.State}), nil
+	return connect.NewResponse(&v1.Build{Id: req.Msg.RequestId, State: stored.Build.State}), nil
 }
 
 func (s *Service) unfinished(tenant string) (count int) {
@@ -310,7 +310,7 @@ func (s *Service) takeUp(tenant string, stored *v1.StoredBuild) *run {
 // carryOut returns once a build's end is stored, or the term is over. Only lasting outlives a cancellation.
 func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l *log) {
 	record := func(change func(*v1.StoredBuild)) error {
-		_, err := s.editBuild(lasting, req.Id, func(stored *v1.StoredBuild) error {
+		_, err := s.editBuild(lasting, req.RequestId, func(stored *v1.StoredBuild) error {
 			if stored.Build.State != building {
 				return templates.ErrUnchanged
 			}
@@ -319,7 +319,7 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 		})
 		return err
 	}
-	if now, err := s.readBuild(lasting, req.Id); err != nil || now.Build.State != building {
+	if now, err := s.readBuild(lasting, req.RequestId); err != nil || now.Build.State != building {
 		return // It has ended since it was read, or else the next question about it takes it up.
 	}
 	earlier, _ := l.read()
@@ -337,7 +337,7 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 		failure = context.Cause(ctx)
 	}
 	if err := b.dismiss(lasting); err != nil {
-		l.note("the actor %s is left, until its lifetime ends: %v", actorName(req.Id), err)
+		l.note("the actor %s is left, until its lifetime ends: %v", actorName(req.RequestId), err)
 	}
 	_ = retry.Do(lasting, 100*time.Millisecond, 5*time.Second, func() error { // It fails only with the term.
 		return record(func(stored *v1.StoredBuild) {
@@ -440,7 +440,11 @@ func (s *Service) CancelBuild(ctx context.Context, req *connect.Request[v1.GetBu
 }
 
 // PruneBuildCache implements the API.
-func (s *Service) PruneBuildCache(ctx context.Context, _ *connect.Request[v1.PruneBuildCacheRequest]) (*connect.Response[v1.PruneBuildCacheResponse], error) {
+func (s *Service) PruneBuildCache(ctx context.Context, req *connect.Request[v1.PruneBuildCacheRequest]) (*connect.Response[v1.PruneBuildCacheResponse], error) {
+	return request.Once(ctx, s.config.Term.Requests, caller.Tenant(ctx), req.Msg, func(*request.Attempt) (*v1.PruneBuildCacheResponse, error) { return s.prune(ctx) })
+}
+
+func (s *Service) prune(ctx context.Context) (*v1.PruneBuildCacheResponse, error) {
 	if count := s.unfinished(caller.Tenant(ctx)); count > 0 {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%d builds are under way, and need the cache: wait for them", count)
 	}
@@ -450,5 +454,5 @@ func (s *Service) PruneBuildCache(ctx context.Context, _ *connect.Request[v1.Pru
 	}
 	defer leave()
 	freed, err := s.config.Store.Prune(ctx, caller.Tenant(ctx))
-	return connect.NewResponse(&v1.PruneBuildCacheResponse{FreedBytes: freed}), err
+	return &v1.PruneBuildCacheResponse{FreedBytes: freed}, err
 }

@@ -41,7 +41,7 @@ func (t tenant) reserveBuild(r *http.Request) (reply, error) {
 		return reply{}, unsupported(fmt.Sprintf("a minFreeDiskMb of over %d, which each sandbox has", spec.DefaultDisk>>20))
 	}
 	id := strings.ToLower(rand.Text()[:12])
-	_, err := t.stet.ReserveBuild(r.Context(), &v1.BuildRequest{Id: id, Template: name, Tags: ownTags(tags), MemoryBytes: options.memory(), Cpus: float64(options.CPUCount)})
+	_, err := t.stet.ReserveBuild(r.Context(), &v1.BuildRequest{RequestId: id, Template: name, Tags: ownTags(tags), MemoryBytes: options.memory(), Cpus: float64(options.CPUCount)})
 	return reply{status: http.StatusAccepted, body: map[string]any{
 		"templateID": name, "buildID": id, "names": []string{name}, "aliases": []string{name}, "tags": tags, "public": false,
 	}}, err
@@ -108,7 +108,7 @@ func (t tenant) startBuild(r *http.Request) (reply, error) {
 	for _, s := range options.Steps {
 		steps.Steps = append(steps.Steps, &v1.Steps_Step{Type: s.Type, Args: s.Args, Files: s.FilesHash, Force: s.Force})
 	}
-	_, err := t.stet.StartBuild(r.Context(), &v1.BuildRequest{Id: r.PathValue("build"), Steps: steps, NoCache: options.Force, Start: options.StartCmd, Ready: options.ReadyCmd})
+	_, err := t.stet.StartBuild(r.Context(), &v1.BuildRequest{RequestId: r.PathValue("build"), Steps: steps, NoCache: options.Force, Start: options.StartCmd, Ready: options.ReadyCmd})
 	return reply{status: http.StatusAccepted}, err
 }
 

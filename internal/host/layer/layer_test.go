@@ -135,3 +135,11 @@ func TestCopiesGoWhereDockerPutsThem(t *testing.T) {
 		t.Errorf("copying a file over a directory gave %v", err)
 	}
 }
+
+func TestAHugeSparseFileIsRefusedByName(t *testing.T) {
+	root := t.TempDir()
+	must(t, errors.Join(os.WriteFile(root+"/lastlog", nil, 0o644), os.Truncate(root+"/lastlog", 300<<30)))
+	if err := (Op{Kind: PackRoot}).run(tree(root), nil, io.Discard); err == nil || !strings.Contains(err.Error(), `"/lastlog" has over 1 GiB of holes`) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -22,6 +22,9 @@ var notOfImage = []string{"/proc", "/sys", "/dev", "/run/stet", "/.stet", "/etc/
 
 const xattrRecord = "SCHILY.xattr."
 
+// maxHoles bounds those of a sparse file. Docker writes them out as well, until its disk is full.
+const maxHoles = 1 << 30
+
 // A file is one that a walk has found, by its absolute name in the tree.
 type file struct {
 	name, path string
@@ -68,6 +71,9 @@ func (p *packer) add(f *file) (err error) {
 	h := &tar.Header{
 		Name: "." + f.name, Mode: int64(f.st.Mode & 0o7777), Uid: int(f.st.Uid), Gid: int(f.st.Gid),
 		ModTime: time.Unix(f.st.Mtim.Unix()), Format: tar.FormatPAX,
+	}
+	if holes := f.st.Size - f.st.Blocks*512; f.kind() == syscall.S_IFREG && holes > maxHoles {
+		return fmt.Errorf("%q has over %d GiB of holes, which a template would store as zeros: remove it in the step that makes it (useradd needs -l for a large id)", f.name, maxHoles>>30)
 	}
 	switch first := p.links[f.st.Ino]; {
 	case f.kind() == syscall.S_IFDIR:

@@ -129,7 +129,7 @@ class Template:
         text = recipe.read_bytes()
         ignore = next((path.read_bytes() for path in (Path(f"{recipe}.dockerignore"), top / ".dockerignore") if path.exists()), b"")
         request = {
-            "id": new_id(),
+            "requestId": new_id(),
             "template": reference,
             "dockerfile": base64.b64encode(text).decode(),
             "dockerignore": base64.b64encode(ignore).decode(),

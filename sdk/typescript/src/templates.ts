@@ -131,7 +131,8 @@ export const Template = {
     const ignore = ignorePath ? await readFile(ignorePath) : Buffer.alloc(0);
     const id = newId();
     await connection.call("TemplateService/StartBuild", {
-      id, target, noCache, start, ready, cpus,
+      target, noCache, start, ready, cpus,
+      requestId: id,
       template: reference,
       dockerfile: text.toString("base64"),
       dockerignore: ignore.toString("base64"),

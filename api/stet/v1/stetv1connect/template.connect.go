@@ -78,7 +78,7 @@ type TemplateServiceClient interface {
 	GetBuildFiles(context.Context, *connect.Request[v1.BuildFiles]) (*connect.Response[v1.BuildFiles], error)
 	// StartBuild checks the whole recipe, and returns once the build is on record. That goes on without the caller.
 	StartBuild(context.Context, *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error)
-	// ReserveBuild keeps a request without a recipe. StartBuild adds to the one with its id.
+	// ReserveBuild keeps a request without a recipe. StartBuild adds to the one with its request_id.
 	ReserveBuild(context.Context, *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error)
 	// GetBuild describes a build, for a day after its start.
 	GetBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
@@ -253,7 +253,7 @@ type TemplateServiceHandler interface {
 	GetBuildFiles(context.Context, *connect.Request[v1.BuildFiles]) (*connect.Response[v1.BuildFiles], error)
 	// StartBuild checks the whole recipe, and returns once the build is on record. That goes on without the caller.
 	StartBuild(context.Context, *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error)
-	// ReserveBuild keeps a request without a recipe. StartBuild adds to the one with its id.
+	// ReserveBuild keeps a request without a recipe. StartBuild adds to the one with its request_id.
 	ReserveBuild(context.Context, *connect.Request[v1.BuildRequest]) (*connect.Response[v1.Build], error)
 	// GetBuild describes a build, for a day after its start.
 	GetBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
