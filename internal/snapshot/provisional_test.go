@@ -404,6 +404,7 @@ func TestARestartJustAfterACommitLeavesTheFollowerItsCuts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
+			p.store.Groups = 24
 			commit(p)
 			if must(t, p.restart(p.storeDown())); !p.MaySpool() {
 				t.Fatal("the next worker may not spool")
@@ -419,6 +420,7 @@ func TestARestartJustAfterACommitLeavesTheFollowerItsCuts(t *testing.T) {
 
 func TestCopiesOfRecordsDoNotPileUp(t *testing.T) {
 	p := newPair(t)
+	p.store.Groups = 24
 	for i := range uint64(20) {
 		p.write("m", i, 1, i+3)
 		p.save(t)
@@ -482,10 +484,16 @@ func TestAResumedWriterCommitsOnTheHeadAsItIsNow(t *testing.T) {
 
 // A commit takes a fresh cut or a spooled one. Its swap lands or not, while cuts go on and workers restart. The last one dies, or commits on.
 func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
+	carried := 0
+	defer func() {
+		if carried == 0 {
+			t.Error("no swap in doubt has carried its pack")
+		}
+	}()
 	for seed := range uint64(64) {
 		p, random, fill := newPair(t), rand.New(rand.NewPCG(seed, 2)), uint64(2)
 		lands, dies, fresh, restarts := seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0
-		p.largeState = true
+		p.largeState, p.store.Groups = true, 24*int(seed>>5) // With groups, a swap carries a small pack.
 		change := func() {
 			for range 6 {
 				fill++
@@ -538,6 +546,7 @@ func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
 			must(t, err)
 			clear(p.pending)
 			p.deliver(offer)
+			carried += min(len(u.deferred.Pack), 1)
 		}
 		stream(1)
 		for i := 0; restarts && i <= random.IntN(3); i++ {

@@ -26,11 +26,6 @@ The check is worth nothing if the actor can go round it. It could, by using up i
 **Attempt to break it,** by a model that had not written it. It went round the check in three ways: an alert before the ClientHello, PostgreSQL's request for TLS, and an allowed URL with another `Host`. It had two sound streams reset: a line of syslog that quotes a request, and a path with a bare `%`. Those five are fixed.
 One stays: after an upgrade to raw bytes, a first line that looks like a request is still read as one, since the node does not see whether the server has agreed.
 
-### Attempt to break it
-
-A model that had not written the check fed it eleven outputs. Three named another site and passed: a warning alert before the ClientHello, a ClientHello after Postgres's `SSLRequest`, and a `Host` that differed from an absolute URL.
-Sound ones were reset too: an access log over syslog, a path with a bare `%`, and a line with `HTTP/1` after an upgrade. It ran no real server through an egress node.
-
 ## An address whose name has moved on
 
 **Attempt.** I had each answer close the addresses of its name that it lacked. That test then passed. But a name that gives a few of its many addresses at a time, as load balancers do, had its open connection reset by the next lookup.
