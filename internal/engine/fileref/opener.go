@@ -109,7 +109,7 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int, locked m
 		}
 	}
 	if owner, ok := locked[ID(i+1)]; ok {
-		o.handles[i], err = cache.carryAlone(ctx, h, o.state.Files[i].Look, int(o.sb.IDMap().Outer(uint32(owner))), o.alone.Add(h.Size))
+		o.handles[i], err = cache.carryAlone(ctx, h, o.state.Files[i].Look, int(o.sb.IDMap().Outer(owner)), o.alone.Add(h.Size))
 	} else {
 		o.handles[i], err = cache.carry(ctx, h, o.state.Files[i].Look)
 	}
