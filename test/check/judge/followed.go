@@ -41,7 +41,11 @@ func (s *subject) followersCutsStand() {
 
 // mayVoid reports whether a cut of owner's may be lost during the span: another worker failed or lost its lease,
 // its copies were damaged, the upload was too slow for the deadline, or a drain was forced.
+// Without limits on speed, a slow machine may have missed that deadline too.
 func (s *subject) mayVoid(owner string, span history.Span) bool {
+	if s.limits.Lag == 0 && span.Length() > leastAdoption {
+		return true
+	}
 	return s.mayEnd("", span) || s.forced(owner, span) || slices.ContainsFunc(s.allFaults, func(f history.Fault) bool {
 		late := f.Slow && min(f.End, span.End)-max(f.Start, span.Start) > leastAdoption
 		return f.Overlaps(span) && (s.h.Roles[f.Node] == worker && f.Node != owner && !f.Slow || late || f.Kind == history.ShortOfRoom)

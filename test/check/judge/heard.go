@@ -28,7 +28,11 @@ func (s *subject) noneIsHeardEarly() {
 
 // firstSendsWait requires an instance's first connection and look-up to succeed, however long it was unheard.
 // A fault of the egress node or of its own worker may fail them, but none that only keeps that worker from the store.
+// A slow machine may too, so this counts as a limit on speed.
 func (s *subject) firstSendsWait() {
+	if s.limits.Stop == 0 {
+		return
+	}
 	for _, w := range s.Words {
 		in, known := s.Instances[w.Epoch]
 		if !known || w.Channel != history.ByConnection && w.Channel != history.ByLookUp {

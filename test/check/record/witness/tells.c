@@ -74,9 +74,10 @@ int main(int argc, char **argv) {
   for (char word[WORD], told[WORD] = "";; usleep(REST_US)) {
     read_word(word);
     if (!strcmp(word, told)) continue;
+    int asks = !told[0] || random() % 2; // An unheard instance is soon frozen if it waits for an answer.
     strcpy(told, word);
     send_datagram(word, "");
-    if (random() % 2) beside(call, word), beside(look_up, word); // An unheard instance is soon frozen if it waits for those.
+    if (asks) beside(call, word), beside(look_up, word);
     dprintf(2, "%s\n", word);
     write_line("told", 0, word), write_line("all-told", O_APPEND, word);
   }
