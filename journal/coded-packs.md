@@ -2,7 +2,7 @@
 
 A large put went to one node, which passed it to two others, and each wrote a file. That cost the store 8 to 16 core-seconds a GB (s/GB), and three bytes of
 disk for each. [An earlier trial](copies-and-coding.md) coded on a store node and gained nothing. A prototype that coded on the worker, without metadata, took 3.0 s/GB.
-The targets were 3.5 s/GB coded and 4.5 with copies for packs of 4 MiB, 5 for 1 MiB, and 1.8 bytes on disk. [The manual](../docs/coding.md) says what was built.
+The targets were 3.5 s/GB coded and 4.5 with copies for packs of 4 MiB, 5 for 1 MiB, and 1.8 bytes on disk. [The manual](../docs/store.md#coded-packs) says what was built.
 
 ## Where the places of shards are recorded
 
@@ -172,3 +172,21 @@ A pack that the lost disks had deleted, or turned into copies on themselves, sta
 Plain puts would cost the store room for good, so a worker can instead send the pack whole to its planner, which codes it and returns the receipts.
 A slow store looks like a narrow link, and would get more work just when it can least afford that. A fixed rate cannot tell them apart, and nor can the time of one pack, as packs shrink with the window.
 So a client below 100 MB/s tries it for eight packs and a second, and keeps to it only if that is 1.3 times as fast. Through a client throttled to 12 MB/s, four puts of 2 MiB took 1.30 s, and from the ninth pack on 0.73 to 0.79. Their own bytes need 0.70.
+
+## Figures of version 5
+
+These were measured with the codes of version 5. Core-seconds for a GB of packs, each put and later deleted, as the median of three runs. The nodes shared eight cores and one ext4 disk of a quiet machine with 32 cores. **Bold** marks a missed target.
+
+| | Store | Target | Worker | Store, with plain puts (235eed42) |
+|---|---|---|---|---|
+| Nine nodes, 4 MiB | **5.4** | 3.5 | 2.9 | 9.5 |
+| Nine nodes, 1 MiB | **10.7** | 5 | 4.3 | 16.1 |
+| Three nodes, 4 MiB | **4.8** | 4.5 | 3.4 | 7.9 |
+| Three nodes, 1 MiB | **7.8** | 5 | 4.5 | 13.5 |
+| Nine nodes, reading 4 MiB from memory | 1.8 | | 1.4 | 1.4 |
+
+On four cores of a busy machine, the longest checkpoint while a node froze took 0.16 s among twelve and 0.21 s among three, and whole packs were read at 1.3 GB/s with a zone down.
+A dead one of twelve nodes on tmpfs, with 225 MB each, was repaired in 2.3 and 2.4 s, while commits went from under 8 ms at p99 to **74 and 113**.
+On VMs of two cores, 12 nodes took 716 to 866 MB/s of 4 MiB packs in three runs, and 48 took 2,859 to 3,208, or 89% of linear by the medians. They repaired a node with 2.9 GB in 27 and 13 s. [The journal](many-machines.md#again-with-larger-clients) has the method.
+On a narrow link, the first eight coded packs took 1.8 times as long as plain puts, and 3.3 times at 20 Mbit/s.
+Where repair filled links of 20 Mbit/s, commits rose from under 10 ms at p99 to about 300 ([method](bugs/redundancy-returns-slowly.md)).

@@ -52,3 +52,43 @@ A new process, such as a restore's block server, knows of no dead node. With one
 
 The race is for the answer's first byte, so the loser needs no buffer. A server that stalls in mid-body is still left to the timeout.
 A client sends 16 second requests a second at most. Writes are not hedged: a second copy of a swap would be refused by the first.
+
+## Commits beside MinIO, before version 3
+
+These and the next figures are from VMs whose traffic went through tunnels on their own cores, so they compare systems and sizes, and say little of real hardware. **Bold** marks a missed target.
+
+Four nodes of 4 cores, and real writers with collection on a fifth: `fleet --clients 300 --history 30 load DIR`. Cores are those of the store's processes. Ranges are of two runs of 10 to 20 s.
+MinIO (2025-01-20) ran on the same machines, with TLS and two parity blocks in four. So both outlive two lost disks, and MinIO writes two thirds as many bytes.
+
+| | Stet | MinIO |
+|---|---|---|
+| Commits of 64 KiB a second | 3,560 to 3,980 | 500 to 570 |
+| For each core | 740 to 800 | 73 to 83 |
+| MB/s of 4 MiB packs, for each core | **65 to 80** | 64 to 76; without TLS, 73 to 89 |
+| p99 at 70% of the most commits | **106 to 326 ms** | |
+| The same while a node freezes: p99, and the longest | 461 to 549 ms, and 720 to 1,003 | |
+
+With disks of 2 GiB that eight actors kept full, the small actors stayed under 1 s old. After something else had filled the disks for 25 s, all were saved within 3 s of there being room.
+[Operating a fleet](../docs/operate.md#commits-of-150000-actors-emulated) has the figures for 2,000 workers. `fleet load bin/stet NEW_DIR` measures three nodes on one machine.
+
+## Plain S3 requests beside MinIO
+
+These were measured on version 2. The nodes had 2 cores, and each three of them had a client VM of 4 cores.
+
+Three nodes, over TLS, as the range of four sets of machines. MinIO (2025-01-20) had a drive on each node and its default parity, so it also
+outlives one lost disk, but writes half as many bytes, and nothing is left after two.
+
+| Load | Stet | p99, ms | MinIO | p99, ms |
+|---|---|---|---|---|
+| Swap 4 KiB, 1 client, median ms | 4.8 to 5.7 | 7 to 9 | 14 to 18 | 20 to 28 |
+| Swap 4 KiB, 128 clients, a second | 4,400 to 6,000 | 45 to 66 | 540 to 760 | 460 to 570 |
+| Put 256 KiB, 1 client, median ms | 14 to 23 | 19 to 51 | 17 to 20 | 31 to 44 |
+| Put 256 KiB, 32 clients, MB/s | 79 to 104 | 200 to 330 | 59 to 71 | 660 to 910 |
+| Put 16 MiB, 8 clients, MB/s | 146 to 197 | 1,080 to 1,330 | 228 to 286 | 720 to 1,040 |
+| Read 64 KiB ranges, 32 clients, MB/s | 212 to 267 | 21 to 27 | 23 to 29 | 250 to 380 |
+| Read 1 MiB ranges, MB/s | 391 to 538 | 280 to 440 | 170 to 263 | 340 to 490 |
+| Read 4 MiB ranges, MB/s | 328 to 532 | 690 to 1,070 | 325 to 421 | 670 to 1,060 |
+
+Stet's reads came from the page cache. The raw disks took synced writes of 16 MiB at 286 to 493 MB/s, and of 4 KiB in 0.5 to 1.0 ms.
+
+An idle node took 36 MiB, as one of three on loopback.
