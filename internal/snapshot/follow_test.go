@@ -78,3 +78,27 @@ func TestAProvisionalCutCanBeMirroredThoughItsBaseDoesNotFit(t *testing.T) {
 		t.Errorf("the cut is not opened: %v", err)
 	}
 }
+
+func TestAFollowerWithoutRoomForAGenerationStillDropsSupersededPacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, repo, a := newActor(t)
+		dir := t.TempDir()
+		cache := repo.NewCache("a", dir)
+		for i := range uint64(10) {
+			a.write("m", 0, 200, 2*i+1)
+			cut := a.cut()
+			cut.Defer, cut.Beside = false, func(_ context.Context, key string, pack []byte) { must(t, cache.Add(key, pack)) }
+			u, err := a.Upload(bg, cut)
+			must(t, err)
+			_, err = a.Commit(bg, u, CommitOptions{})
+			must(t, err)
+			if _, _, err := cache.Follow(bg, func(uint64) uint64 { return 1 }); !errors.Is(err, packstore.ErrTooLarge) {
+				t.Fatalf("following ends with %v", err)
+			}
+			if sizeOfDir(t, dir) > 2*int64(u.StoredBytes) {
+				t.Errorf("the copy has %d bytes, for a generation of %d", sizeOfDir(t, dir), u.StoredBytes)
+			}
+			time.Sleep(30 * time.Second)
+		}
+	})
+}

@@ -88,9 +88,6 @@ func (s *Cache) prune(ctx context.Context, ref format.Ref, m format.Manifest, li
 	for key, pack := range m.Packs {
 		live[cachePath(s.packs.cache, key)], size = true, size+pack.Size
 	}
-	if size > limit {
-		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
-	}
 	for key := range s.pinnedReads(ctx) {
 		live[cachePath(s.packs.cache, key)] = true
 	}
@@ -107,6 +104,9 @@ func (s *Cache) prune(ctx context.Context, ref format.Ref, m format.Manifest, li
 		if path := filepath.Join(s.packs.cache, entry.Name()); !live[path] {
 			err = errors.Join(err, os.RemoveAll(path)) // A newer provisional cut may just have removed it.
 		}
+	}
+	if size > limit { // Only now, as the owner goes on sending packs to a cache that is too small.
+		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
 	}
 	return size, err
 }
