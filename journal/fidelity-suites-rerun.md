@@ -82,3 +82,39 @@ go test ./test/fidelity/programs -v -interval 1s -dwell 1s -programs LIST -press
 | make, tmux, multiprocessing, workers, vite, npm | 512 | 14 of 20 | ended for disk |
 | jvm, chromium | 1024 | 10 of 10 | ended for disk, before the last checks |
 | chromium, jvm, gotest, cargo | 1024 | 3 of 6 | ended for disk |
+
+## At 602a0be, before version 4
+
+The 16 real programs ran 20 rounds under pressure, with a checkpoint every second. All passed, and all 6,065 checkpoints succeeded.
+They ran in groups of four, on a virtual machine with 32 cores and Linux 7.3, at a load of about 150 to 300 from other work.
+
+| Program | Checkpoints | Pause p50, ms | p99 |
+|---|---|---|---|
+| PostgreSQL, pgbench | 313 | 24 | 78 |
+| Redis with forked saves | 311 | 23 | 76 |
+| SQLite in WAL mode | 308 | 17 | 76 |
+| IPython kernel | 327 | 23 | 75 |
+| Vite, watching files | 403 | 25 | 86 |
+| JVM | 510 | 26 | 82 |
+| `go test` | 475 | 28 | 90 |
+| `make -j`, git | 406 | 25 | 76 |
+| Vim in tmux | 407 | 25 | 81 |
+| Python multiprocessing | 320 | 23 | 69 |
+| Headless Chromium | 455 | 45 | 134 |
+| asyncio: subprocesses, an outbound connection | 306 | 23 | 97 |
+| Node threads and children, under requests | 317 | 20 | 80 |
+| `npm install` | 411 | 20 | 79 |
+| cargo | 484 | 29 | 82 |
+| nginx under requests, ssh-agent | 312 | 26 | 78 |
+
+The builds and random programs ran on that machine too, at [nearby commits](manual.md#runs-that-the-manual-no-longer-names).
+
+| Test | Cuts | Restores | Outcome |
+|---|---|---|---|
+| A `make -j4` build, again and again in four actors on 8 cores | 10,000 | 1,000 | all 1,746 builds equal one without cuts |
+| Random calls on files, locks, descriptors, sockets, mappings, signals, threads, fork and exec, under shortages; 101 programs | 7,956 | 2,020 | no difference from the model |
+| Random changes to host files and directories that are held and watched, under shortages; 40 programs | 800 | 800 | no difference from the model |
+| A random family of forks with shared memory, under reclaim and without shortages; 24 programs | not counted | 480 | no difference from the model |
+
+*Under shortages*, every restore is at the memory limit, with a random mix of no blocks, no inodes, no descriptors and changed rights. `e2fsck` checks every restore of the random calls.
+In another run of 150 of those programs, one restore took 287 KiB more memory than the actor had, where the test allows 256.

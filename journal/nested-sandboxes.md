@@ -91,6 +91,18 @@ A time stamp does not show a write through a mapping. But any write needs a desc
 **Small files cost 14 µs each in every pause, so some thousands break the promise.** A watch on each would take too many of root's. Backing a tmpfs with a directory of the volume, now that the worker makes
 those mounts, would remove the cost and the limits; it was not tried. A process in a pid namespace gets no twin, because that namespace's init would adopt it.
 
+After [the work on many files](bugs/many-files-in-a-tmpfs.md), on 4 busy cores of an AMD EPYC:
+
+| An idle actor with | Best pause of 21, ms |
+|---|---|
+| Sandboxes denied | 0.5 |
+| No sandbox | 0.6 |
+| One of bubblewrap's | 1.9 |
+| That, and 256 MiB at rest in a real tmpfs | 3.8 |
+| That sandbox with 1,000 small files in a real tmpfs | 7 |
+| The same with 8,000 | 33 |
+| The same with a copy of `/usr/include`: 8,900 files, 132 MB | 33 |
+
 ## Attempt to break it, by a model that had not written it
 
 I ran 54 one-line uses of `unshare`, `mount`, bubblewrap and other tools as actors, and saved and moved each.
