@@ -615,3 +615,21 @@ func TestAnInstanceThatHasNotCommittedYetHasItsCutAdopted(t *testing.T) {
 	p.takeOver()
 	headHolds(t, p.all, "a", p.now)
 }
+
+func TestAWriterResumesAfterTwoWorkersHaveEachLeftASwapUnbooked(t *testing.T) {
+	p := newPair(t)
+	booked := p.Head().Generation
+	for i := range uint64(2) {
+		p.write("m", 10*i, 100, 2*i+3)
+		p.spoolCut()
+		u, err := p.TakeSpooled(Taking{})(bg)
+		must(t, err)
+		p.Swap(bg, u, CommitOptions{})
+		p.spoolCut()
+		p.Writer, err = p.all.ResumeWriter(bg, nil, packstore.NewSpool(p.spoolDir), booked)
+		must(t, err)
+	}
+	p.write("m", 5, 10, 9)
+	p.save(t)
+	headHolds(t, p.all, "a", p.now)
+}

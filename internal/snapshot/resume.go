@@ -212,6 +212,7 @@ func (w *Writer) rejoin(ctx context.Context) error {
 	if w.adrift = false; landed != nil { // Any other change is for a swap or an audit to judge, as if no worker had restarted.
 		w.adoptLocked(cur)
 		w.base = landed
+		w.spool.DropCopy(headName) // Otherwise the next commit in doubt would leave that two behind.
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (m *Machine) place(r Result) {
 	case c.job.whole:
 		m.lend(Patience + time.Duration(float64(r.Size+backlog.StoredBytes)/leastRate*float64(time.Second)))
 	case r.Size+backlog.StoredBytes > mostLent:
-		m.spool(c.job.Purpose != Routine) // The scheduler knows its size only now.
+		m.spool(c.job.Purpose != Routine || c.cut.untried) // The scheduler knows its size only now, and would commit no untried cut.
 	default:
 		m.lend(Patience)
 	}
@@ -110,7 +110,7 @@ func (m *Machine) spool(commits bool) {
 		switch {
 		case r.Err == nil:
 			m.noteSpooled(r, commits)
-		case commits && m.stopped == nil:
+		case (commits || c.job.Purpose == Routine && !c.cut.untried) && m.stopped == nil:
 			c.job.lendsOnly = true
 			m.lend(0)
 		default:

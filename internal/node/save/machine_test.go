@@ -294,4 +294,12 @@ func TestTheSchedulerDecidesAgainAboutARoutineCutThatIsLarge(t *testing.T) {
 	r.size = mostLent + 1
 	r.Granted(sched.Job{})
 	r.expect("examine capture spool settle")
+
+	r.results[Spool] = []Result{{Err: errFailed}}
+	r.Granted(sched.Job{})
+	r.expect("examine capture spool upload swap book settle")
+
+	r.hurried, r.results[Capture] = true, []Result{{Size: r.size, Mistrial: errFailed}}
+	r.Granted(sched.Job{})
+	r.expect("examine capture spool settle upload")
 }
