@@ -225,14 +225,12 @@ kubectl delete "node/node-$host" >/dev/null
 within 120 worker_is "$host" '. == null'
 
 last=$((14 + 15 - host))
-step "kill the process of node-$last's worker"
+step "kill the process of node-$last's worker" # An emulated one may not be back within its lease, so test/e2e checks that nothing is lost.
 before=$(on $last pgrep -f "'^/stet/stet worker'")
-stet inspect talker -o json
 on $last kill -KILL "$before"
 within 120 on $last "pgrep -f '^/stet/stet worker' | grep -qvx $before"
 await_worker $last
 are_whole
-stet inspect talker -o json; kubectl logs $(worker_pod $last) --tail 20
 
 step "uninstall the chart"
 for actor in "${agents[@]}" talker; do stet suspend "$actor" >/dev/null; done
