@@ -41,3 +41,13 @@ The real agent, three runs on one machine of 8 cores. Each figure is the median 
 | 5e6e0fa | 2.83 | 0.25, 0.29 | 1.5, 2.0 |
 
 The first answer is within the spread of the seven, which reaches 0.4 to 0.9 s. Reading all data is always slower, since it fetches dead bytes from more packs.
+
+## Two thousand generations on version 5
+
+Medians of seven samples in one run, on 8 cores: `stet bench --workloads c --paces hot --memory 64MiB --files 320MiB --generations 2000 --interval 300ms --bandwidth 100MiB`
+
+| A hot agent, after | 10 | 2,000 | Target |
+|---|---|---|---|
+| Stored for each live byte, with the last minute's generations, on version 3 | 0.66 | 2.83 | 3 |
+| Cold restore to the first answer (s) | 0.37 | 0.21 | No slower |
+| Until it has read all its data (s) | 2.4 | 0.9 | |

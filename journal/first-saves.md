@@ -78,3 +78,13 @@ Part of that is the stores, which share its processors and its disk, and part is
 
 A typical agent alone has 13 to 14% more memory in C and Node. b414326 had 12% in a run beside the new build's 14, so the 3 to 8% that we had believed did not come from this benchmark.
 The largest part that is the actor's own is 21 MB of hashes for patches. Java had 29% and, watched for four times as long, 47%; we did not find out how much of that is its own heap.
+
+## Summary for version 3
+
+The store is three other machines, and takes 300 MB/s from the worker, which has 8 cores.
+
+| `fleet starts WORKER c`, with | Seconds | Target |
+|---|---|---|
+| `--pace typical --memory 1024 --files 5120`: filled to saved | 4.6 to 6.5 | 10 |
+| The same, hot | **19** | 10 |
+| `--actors 75 --memory 100 --files 50`, which saturate those cores: first start to all saved | **83 to 86** | 53 to 59, twice the link's time |

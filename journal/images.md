@@ -52,3 +52,16 @@ On the host's files, no checkpoint worked while apt ran dpkg: apt keeps `status`
 such a file, so the sandbox now looks for its other name in the same directory.
 
 On one other machine the first read of an image's 11,478 files took 8.3 s, where it usually takes 2.5 to 2.8.
+
+## Images and copies on version 2
+
+Three runs each on version 2, timed around the `stet` command. The image has 1.1 GiB in 21,000 files, and is stored in 399 MiB.
+
+| Seconds | | For comparison |
+|---|---|---|
+| `image add` of an OCI layout | 14 to 18 | `tar -xzf` alone: 9.0 |
+| `run` on a worker that has none of the image | 0.46 to 0.56 | |
+| `run` on one that has it | 0.33 to 0.42 | Without an image: 0.13 |
+| First read of 11,478 of its files; the target is 1.2 times native | **2.5 to 2.8** | Native and uncached: 1.4 to 1.5 |
+| `cp` of 50,000 files of 1 KB, in | 1.7 to 2.6 | Two local tars: 1.8 to 2.0 |
+| The same, out | 2.4 to 3.2 | |

@@ -92,3 +92,38 @@ takes 5, reading `/proc` 4, the queries 13 and detaching 3. Three tenths of the 
 - **Stop sleeping threads early.** The actor is paused for whoever needs one of them, and the time in which its own attach can
   fail grows to the whole capture.
 - **Read descriptors without `fdinfo`,** the largest step that is left for 5,000 of them. Locks and close-on-exec would need other sources.
+
+## Pauses in versions 3 to 6
+
+The machines were virtual (AMD EPYC), and their speed varied between runs by up to two times. **Bold** marks a missed target.
+
+All on 8 cores, in ms. A cell has the median, and in brackets the p99.
+
+**Large trees,** beside 32 spinning sessions, as the worker times them. Each process or thread *sleeps*, *ticks* once a second, or *fidgets* ten times a second.
+A run has 30 cuts, so its p99 is the worst cut: `go test ./internal/engine -run '^$' -bench Saturated -benchtime 30x`
+A cell marked † is version 6's (6d1655b2): of [three runs](cost-of-the-fixes.md#pauses-of-large-trees), the one with the worst cut. The others have the slower of one or two runs on version 5.
+
+| | Sleeps | Ticks | Fidgets |
+|---|---|---|---|
+| 1 thread | 1 (5) † | | |
+| 500 threads | 4 (15) † | | |
+| 2,000 threads | | | 99 (**223**) † |
+| 4,090 threads | 22 (63) | **128 (179)** | **269 (488)** |
+| 50 processes | 3 (5) † | | |
+| 600 processes | | | 40 (75) |
+| 1,200 processes | 21 (26) | **109 (248)** | 82 (**177**) |
+| 1,000 processes of 4 threads | 48 (**262**) | | |
+
+A tree's first cut is not counted there. It took 22 to **139** ms for the three smallest on version 6, and up to **1,069** for the others on version 5.
+
+| Others, on version 3 | Pause | Without checkpoints |
+|---|---|---|
+| 80 actors on one worker, beside 32 spinners, at a load of 90: shell loops, Python, Node, Java, builds and two trees of 400 processes. From `stet events`, two runs of a minute. | 11 (66) |  |
+| The longest gap in each 0.7 s that a Python loop sees itself, beside 32 spinners | 9 (30) | 8 (26) |
+| The same beside 72 | 8 (59) | 9 (36) |
+
+| `go test ./internal/engine/fds -run '^$' -bench Pause/many -benchtime 200x` | The slowest of three runs |
+|---|---|
+| 5,000 descriptors, of which 1,000 are sockets | 26 (**36**) |
+| 5,000 opens of one file | 8 (15) |
+| 5,000 inotify watches | 11 (18) |

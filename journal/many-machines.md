@@ -210,3 +210,19 @@ At 8e3117f1, with one client of eight cores for every three nodes, and 16 puts a
 We first offered over twice as many puts at once. That **lowered** the throughput, to 630 MB/s and to 1,955 and 2,741, and a put's p99 rose to 6 and 11 s. The twelve nodes used 7 of their 24 cores then; we did not find what they waited for. Workers' windows narrow under such delays, and this client has none.
 
 The power of all 48 was cut again under load, and they were started a second later. All 37,546 acknowledged packs, of 256 KiB and 4 MiB, were right. 27 puts failed, and none took over 5 s. All nodes were `ready` 74 s after the cut, which was 48 s after the load's end.
+
+## Summary of deaths on version 5
+
+Fourteen of the reference worker's agents ran on a worker of 8 cores with that share of the budget, which was then stopped. Others of that size took them, and nine machines of 2 cores held the store.
+Links carried about 550 MB/s. Disks wrote 340, and had 24 GB free. Three runs of one death for each number of successors:
+
+    fleet --admin admin.yaml --actors 14 --files 200 --languages c,node,python --calm 100s deaths 1 WORKER COMMAND
+
+| Seconds lost: each run's median (worst) | Only ticks (3) | Idle (5) | Typical (5) | Hot (1) |
+|---|---|---|---|---|
+| Seven successors | 2.5 to 2.8 (6.2) | 1.7 to 2.2 (2.3) | 2.2 to 2.3 (**7.4**) | 9.5, **10.1 and 14.4** |
+| Two | 2.6 to 6.5 (7.1) | 1.8 to 2.1 (2.9) | **4.4 to 4.9 (29)** | **20, 25 and 32** |
+
+The hot agent waits 5 to 10 s for the upload of its cut, which fills such a link. Two such disks cannot hold every agent's copy and [mirror](../docs/thresholds.md#mirrors).
+
+A typical agent with 1 GiB of memory and 2 GiB of files, alone on a local cluster of 8 cores, first answers 0.35 to 0.66 s after a cold restore begins. That is one sample in each language; the target is 0.7.

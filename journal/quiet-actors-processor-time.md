@@ -102,3 +102,16 @@ An empty cluster's share is two thirds the stores', mostly Raft's heartbeats. A 
 Nothing broke. Ticking actors did one thing every 7 s or so, six times each. The next commit came within 0.7 s of a write to a file or through a mapping, a `mkdir`, a `chmod`, a short computation, a rewrite of 20 MiB, and a late answer to a request.
 A small write to a sandbox's tmpfs counts as memory, and waited up to 4.2 s. States as deltas came through [failovers, forks, rollbacks and `fsck`](hot-cuts.md#attempt-to-break-it-by-a-model-that-had-not-written-it) on a cluster. A store was not recovered there.
 The model tests of generations and of recovery had only states too small for a delta. Half of their runs now have large ones, and pass.
+
+## Figures of version 5
+
+The processor time of the worker, its helpers and the block server for one checkpoint, upload included, less what they use with no actor. Each program wakes ten times a second and has `--interval 1s`.
+Two runs of 20 s on 8 cores and tmpfs. An actor that has not run is not cut.
+
+| | ms |
+|---|---|
+| Python with 600,000 objects | 4 to 8 |
+| Node with 1.5 million | 16 to 21 |
+| Node with 10 million, about 1 GiB | 34 to 41 |
+
+On version 3, each of 24 resting actors added 18 MB to the resident memory of Stet's processes, 12 in its block server and 6 in the worker.

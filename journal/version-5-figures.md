@@ -1,6 +1,6 @@
 # Figures of version 5
 
-Most of [the manual's figures](../docs/performance.md) were from version 3, and several targets had never been measured. The commands are in the manual.
+Most of the manual's figures were from version 3, and several targets had never been measured. The commands are in [the manual](../docs/performance.md).
 
 The machines had 32 cores (AMD EPYC; Linux 6.18 on the one that we asked). Four benchmarks ran at once on disjoint cores, so they shared caches and memory bandwidth. One had the disk, and the others tmpfs.
 Where both have three runs, the build and 235eed42 took turns. A cell lists the runs, with the worst sample in brackets. No agent found its state wrong.
@@ -146,3 +146,20 @@ Small reads are about 5 ms slower in all three clients. Large imports by `stet`,
 ## Not repeated
 
 Images, first saves between machines, 80 actors beside spinners, and resting actors' memory keep their earlier figures. The store's processor time beside 235eed42 and MinIO is in [coded packs](coded-packs.md#results).
+
+## Figures that only the manual had
+
+A typical C agent alone was acknowledged in 42 to 67 ms at worst, and its checkpoint in the store was at most 0.7 s old. The hot one's was 5.7 to 6.5 s old.
+Beside CRIU, a pause took 0.004 to 0.034 s against its 0.49 to 0.57. A restore from a local copy ran after 0.18 to 0.20 s, against its 0.67 to 0.74, or 0.05 to 0.08 lazily.
+
+Three runs of [the reference worker](../docs/performance.md#the-reference-worker), in which no reply had to be asked for again:
+
+| Highest median (worst), in seconds | Only ticks (3) | Idle (4) | Typical (5) | Hot (1) |
+|---|---|---|---|---|
+| Lost | 3.1 (6.3) | 2.6 (**4.8**) | **5.0 (8.8)** | 7.5 (**11.4**) |
+| Age of the cut | 0.6 (4.4) | 0.4 (1.2) | 0.6 (0.9) | 2.0 (3.4) |
+| Death to first answer, of which 1.5 s is the lease | 2.0 (2.9) | 2.0 (4.4) | 2.6 (5.2) | 3.7 (5.0) |
+| Then to 90% of its rate | 0 (0) | 0 (1.1) | 1.6 (6.0) | 0 (4.8) |
+
+The hot agent's median is the better of a run's two deaths.
+The workers took 3.4 processors beside the agents' own, and the store 0.5. The store got 11 to 13 MB/s, and [the hot agent's follower](../docs/thresholds.md#hot-actors) 102 to 133.
