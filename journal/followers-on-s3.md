@@ -76,3 +76,14 @@ On SeaweedFS 4.18, 16 writers added to one counter by swaps. It held exactly the
 Hot, typical and idle agents went on from cuts of 0.9 to 1.3 s before their worker's death, in two runs.
 
 `TestUpgradeWithHotActorsLosesNothing` passed from d18bb8b5 on both kinds of store and in both orders, once, just after 694e1305. With the workers first, it holds deaths in the mixed state only to acknowledged checkpoints, since an old leader pairs unlike workers.
+
+## Attempt to break it
+
+A second reader went through the fed follower and `Prefetch`, by reading, with one unit test and no cluster.
+
+**A copy grew without bound** (fd8e3315). A follower that had no room for an actor's generation gave up before it pruned, and it keeps a copy that is being sent packs. Here it is sent every pack of every commit, so in the test ten commits left ten times the actor.
+By reading, such a copy counts as a busy actor's. It would have pushed out the idle ones, and then had the worker refuse all cuts for a minute. A copy is now pruned whether or not its generation fits.
+
+**Left as it is.** An idle actor whose generation does not fit still counts as busy there, and the packs that its generation reads stay beyond the limit. The ledger does not know of the directory that `Prefetch` fills, which lasts for one commit.
+
+Nothing was found in forgetting a cut while heads are seldom read, or in pruning beside a newer offer. A hole in a prefetched pack fails its checksum, and the store is then read.

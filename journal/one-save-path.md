@@ -109,3 +109,18 @@ To replace the rounds by the follower's stream would delete `life/rounds.go` onl
 `test/sim` drives `node/save` and `node/sched` as they ship. It has eleven faults at each of seven steps, for a hot actor, a small one, and a small one on a cloud, and random faults under both rates.
 It catches twelve planted bugs. It has no model of a restart without the store, of host files or of a full spool.
 `TestCutsGoOnWhileASwapIsInDoubt` runs the real writer through 64 mixes of lent and spooled cuts, swaps that land or not, restarts, sweeps and takeovers, and compares every page.
+
+## Attempt to break it
+
+A second reader went through lent cuts, restarts from the spool, collection and the commit of a burst, by reading, with one unit test and no cluster. 6f2e108d mends all three finds.
+
+- **Two commits in doubt fenced a third worker.** A worker that had resumed without the store learned that its predecessor's swap had landed, but left the older copy of the head in the spool. If it then died with a swap of its own unbooked, the next resumed two generations behind, and its healthy instance was ended. A test showed that.
+- **Deferring a burst's commit changed two other cases**, found by reading. A large routine cut that the spool refused was no longer lent, and an untried one was no longer committed when its host was about to go.
+
+No order of events was found that loses an acknowledged cut, or lets a follower's older cut pass for a newer one. Whatever waits for a save asks for one, so commits every 30 s delay no reply. Only the anchors' release of retained input waits for them, and an anchor that is short of room asks.
+
+The reader also compared the save path's changed and deleted tests with de328d9d. None was loosened to pass, but three things are less guarded:
+
+- The test of an actor that leaves a worker which does not save it now uses one without a follower. That says nothing of a followed actor whose commits starve.
+- No test shows that a cut is withheld from the follower while the store lacks room for its host files. Only the question about that room has one. The fallback that this replaces had a test.
+- The simulator no longer demands that a cut's rebuild has ended before its adoption, as the two now run side by side.
