@@ -187,7 +187,11 @@ func (sv *saver) upload(step *save.Step, c *state, bytes uint64, done func(save.
 		done(save.Result{Upload: handle, Kept: heads.Kept{Generation: handle.Generation, Manifest: u.manifest}})
 	}
 	if !step.Deadline.IsZero() {
-		sv.later(step.Deadline.Sub(sv.time()), func() { end(false) })
+		sv.later(step.Deadline.Sub(sv.time()), func() {
+			if sv.MaySpool() {
+				end(false)
+			}
+		})
 	}
 	sv.later(timeFor(bytes, storeSpeed), func() {
 		if bytes < blob.MaxCarried && s.Rates == (sched.Rates{}) { // Its swap carries it.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -51,9 +52,15 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 
 func (in *saver) upload(ctx context.Context, s *save.Step, store func(context.Context) (*snapshot.Upload, error)) (upload *snapshot.Upload, err error) {
 	if !s.Deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, s.Deadline)
-		defer cancel()
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer time.AfterFunc(time.Until(s.Deadline), func() {
+			for !in.maySpool() && timers.Sleep(ctx, save.Patience/4) == nil {
+				continue
+			}
+			cancel(context.DeadlineExceeded)
+		}).Stop()
 	}
 	group, uploading := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.saveHostFiles(uploading, s.Cut.HostFiles) })

@@ -36,7 +36,7 @@ type cutLane struct {
 	state CutState
 	job   *Job
 	cut   Cut
-	// overdue, if not zero, is when a cut that is lent goes to the spool.
+	// overdue, if not zero, is when a cut that is lent goes to the spool, if it can by then.
 	overdue time.Time
 }
 
@@ -71,9 +71,9 @@ func (m *Machine) place(r Result) {
 		m.settle(Outcome{Err: r.Mistrial})
 	case m.commit.state != None:
 		m.settle(Outcome{Err: errCommitWaits})
-	case !spoolable:
+	case m.departure.state == departed || c.job.lendsOnly:
 		m.lend(0)
-	case c.job.whole:
+	case c.job.whole || !spoolable: // A follower may be named meanwhile.
 		m.lend(Patience + time.Duration(float64(r.Size+backlog.StoredBytes)/leastRate*float64(time.Second)))
 	case r.Size+backlog.StoredBytes > mostLent:
 		m.spool(c.job.Purpose != Routine || c.cut.untried) // The scheduler knows its size only now, and would commit no untried cut.
@@ -122,10 +122,11 @@ func (m *Machine) spool(commits bool) {
 // spoolLent frees the cut lane of a cut whose swap is overdue. That swap goes on.
 func (m *Machine) spoolLent() {
 	c := &m.cut
-	c.overdue = time.Time{}
 	if !m.spoolable() {
+		c.overdue = m.now.Add(Patience)
 		return
 	}
+	c.overdue = time.Time{}
 	c.state = Spooling
 	m.do(Step{Kind: Spool, Job: c.job, Cut: c.cut, Upload: m.commit.step.Upload}, func(r Result) {
 		c.state = Lent

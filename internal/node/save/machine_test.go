@@ -303,3 +303,14 @@ func TestTheSchedulerDecidesAgainAboutARoutineCutThatIsLarge(t *testing.T) {
 	r.Granted(sched.Job{})
 	r.expect("examine capture spool settle upload")
 }
+
+func TestALentCutGoesToAFollowerThatIsNamedDuringItsSwap(t *testing.T) {
+	r := newRig(t)
+	r.slow, r.noSpool = true, true
+	r.Granted(sched.Job{})
+	r.expect("examine capture upload swap")
+	r.now = r.now.Add(Patience)
+	r.expect("")
+	r.now, r.noSpool = r.now.Add(Patience), false
+	r.expect("spool settle")
+}

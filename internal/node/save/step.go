@@ -25,7 +25,7 @@ const (
 
 // Steps on the commit of Cut. Job is nil for a routine commit of a provisional cut.
 const (
-	// Upload makes everything durable that the stream's newest cut refers to. It fails at its Deadline, unless that is zero.
+	// Upload makes everything durable that the stream's newest cut refers to. It fails once its Deadline, if any, has passed and the instance may spool.
 	Upload StepKind = "upload"
 	// Swap makes Upload the actor's newest generation. It waits out an outage of the store. Book must follow.
 	Swap StepKind = "swap"
