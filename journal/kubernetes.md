@@ -33,3 +33,12 @@ The control plane and CoreDNS run natively, in a network namespace. Workers' nod
 A kubelet sets `vm.overcommit_memory` and `kernel.panic`, and makes cgroups. The native one has `/proc/sys` and the cgroups read-only, and is shown files with the values that it wants. The host's values were the same before and during a run.
 
 The images are unpacked by a native containerd onto the machines' second disk, so no emulated node has to.
+
+## The runs
+
+| Run, on a machine of 32 cores | Outcome |
+|---|---|
+| With the native node, at a load of about 95 | Two drains and three kills of a container lost nothing. The script then failed on a mistake of its own. Continued by hand, it showed [a bug in renewals](joining.md#a-bug-that-only-the-real-run-showed). When the load passed 400, the emulated workers were starved, their actors became `unreachable`, and the run was given up |
+| The whole script, at 979bfa36 and a load of 40 to 300 | It passed in 24 minutes, after the images were built. Only the power cut lost work. A killed worker's process was followed by the next within 4 s, with the same instance of the one actor that was looked at. No process or mount was left |
+
+`run.sh s3` has not been run. Nor has the PodMonitor been shown to a Prometheus.
