@@ -219,3 +219,17 @@ func TestATakeoverOfManyActorsRunsThemAllBeforeAnyIsStored(t *testing.T) {
 		t.Errorf("%d are adopted", s.Adoptions)
 	}
 }
+
+func TestAStandbyWhoseStartIsLostDoesNotOutlastTheFailover(t *testing.T) {
+	s := saved(1, 3, 1)
+	s.byName[s.Running("a0")[0]].Kill()
+	for end := s.now + lease.TTL; len(s.instances["a0"]) == 0; s.Run(10 * time.Millisecond) {
+		if s.now > end {
+			t.Fatal("it gets no standby")
+		}
+	}
+	s.Run(50 * time.Millisecond)
+	s.instances["a0"][0].worker.DeafUntil = s.now + lease.TTL
+	s.Run(20 * time.Second)
+	checkSettled(t, s, 1)
+}

@@ -320,7 +320,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		a.stopNotes, a.noteAgainAt, a.deposedFrom, a.defiedBy = 0, 0, nil, nil
 		a.failures, a.failedStarts, a.failedOn, a.badCommand, a.startedAt = 0, 0, nil, false, s.now
 		a.pace, a.homeless, a.offeredAt, a.resumed = working, false, 0, false
-		a.failover.ran()
+		s.failovers.ran(a, t)
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

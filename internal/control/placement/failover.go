@@ -41,6 +41,8 @@ type failover struct {
 	settlesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.
 	standby *standby
+	// bequeathed, unless it is nil, is the Prepare of the last copy that was left to a Start, which may never arrive.
+	bequeathed *Command
 	// failedOver says that the actor's last Start replaced an instance whose lease had ended.
 	failedOver bool
 	// raceAt is when the actor may next get a rival. Guessed says that the last rival was for the head as the Start had found it.
@@ -56,8 +58,13 @@ const (
 	cutStored                 // No worker has anything to add to the store.
 )
 
-// ran ends the wait for the cut's holder: a worker has reported the actor.
-func (f *failover) ran() { f.cutWait = cutWait{} }
+// ran ends the wait for the cut's holder, and any copy that is left elsewhere: the lease t has reported the actor.
+func (fo *failovers) ran(a *actor, t *tenure) {
+	if c := a.failover.bequeathed; c != nil && c.target != t {
+		fo.drop(*c)
+	}
+	a.failover.cutWait, a.failover.bequeathed = cutWait{}, nil
+}
 
 // hasStandby reports whether a worker has, or is making, a frozen copy.
 func (f *failover) hasStandby() bool { return f.standby != nil && !f.standby.failed() }

@@ -214,6 +214,9 @@ func (fo *failovers) dismiss(a *actor, heir *node) {
 	t := sb.command.target
 	delete(t.standbys, a)
 	a.failover.standby = nil
+	if t.node == heir {
+		a.failover.bequeathed = &sb.command
+	}
 	if sb.failed() {
 		if sb.state == copyInDoubt && t.node != heir {
 			fo.drop(sb.command)
