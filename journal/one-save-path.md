@@ -90,10 +90,10 @@ To replace the rounds by the follower's stream would delete `life/rounds.go` onl
 ## What went wrong
 
 - **The bursting row first got worse.** With six bursters and all roles on one disk of 78 GB, the worst lost 66 s or more at db044f62, against 23 to 52 s at d18bb8b5. A burst now lay in the spool and on the follower as well as three times in the store.
-  The disk filled, followers refused cuts, and takeovers' uploads missed their deadlines. We had also kept committing a burst's cuts at once, the first of them unpaid, with memory that was gone seconds later.
+  The disk filled, followers refused cuts, and takeovers' uploads missed their deadlines. We had also kept committing a burst's cuts at once, the first of them unpaid, with memory that was gone seconds later. Ending that halved a burst's stored bytes. Whether it mends that row is not shown here.
 - **Ranks by size failed on a narrow window.** Commits from the spool had no rank. On a fleet with an overloaded store, packs shrank to 512 KiB, so they counted as small and held up every other cut. One new actor had no generation after 175 s. With the takeovers' own troubles, typical actors lost 110 to 430 s.
   Our first fix ranked each pack by its commit's remaining bytes, and gave 111 s in place of 117: the differences were smaller than the queue. One fixed rank for each commit gave the 71 s.
-- **An instance had to commit before it could spool.** We kept that rule from caution. The checker then found actors without a cut through an outage that began 1 and 3 s after their moves. Only an actor without any generation has that gap now.
+- **An instance had to commit before it could spool.** We kept that rule from caution. The checker then found actors without a cut through an outage that began 1 and 3 s after their moves. A second gap showed in 1 of 454 faults: a cut that was lent before the follower was named had no deadline. Each has one now.
 - **Spooling large cuts first would have doubled a worker's restart,** whose first cut of each actor has all its memory. Those are lent at any size until the store fails one. We found that by reading.
 - **An actor at rest showed an age of zero** for a cut that a restarted follower had dropped. It is now cut again every 3 s until it is committed.
 - **A request could wait for over five minutes** for the debt of the request before, while its own backlog grew. The simulator found that old rule once small actors streamed. It waits a minute at most.
@@ -124,3 +124,9 @@ The reader also compared the save path's changed and deleted tests with de328d9d
 - The test of an actor that leaves a worker which does not save it now uses one without a follower. That says nothing of a followed actor whose commits starve.
 - No test shows that a cut is withheld from the follower while the store lacks room for its host files. Only the question about that room has one. The fallback that this replaces had a test.
 - The simulator no longer demands that a cut's rebuild has ended before its adoption, as the two now run side by side.
+At first its store carried no packs, so it had missed the spooling of a carried one. A known test that passed showed that.
+
+## Attempt to break it
+
+A model that had not written it read the path, and showed one fault. After two workers in turn had died with a swap landed and not booked, the third knew a head that was two behind, and ended a sound instance as fenced. A resumed writer now drops that copy of the head.
+It also saw that the rule for bursts had left a large cut unsaved if the spool refused it, and uncommitted if it was untried and its host about to go. Both are mended.
