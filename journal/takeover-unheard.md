@@ -41,6 +41,11 @@ The last wins on any link slower than 290 MB/s for each processor that merges, a
 
 At full size, with 1 GiB of files, 8 cores and `--as-s3`, it ran 1.7 s after the death and was heard after 6.9 s, as its upload of 1 GB took about 5 s.
 
+**Beginning at the first missed heartbeat was not kept.** A prototype began the upload beside the standby's rebuild, but its one comparison was void (see below), and no second was finished. So this rests on arithmetic.
+It can have the actor heard 0.9 s sooner at most, of those 6.9 s, and cannot have it run sooner. It would take processors from the rebuild, and each false alarm would send the store gigabytes. Stet's own store would also have to let a worker write a living owner's actor.
+
+Nor is it known how much the upload slows the actor. It may use eight processors, or half the worker's, and the run with two was void too.
+
 **A window of its own, smallest first (`e1ee9467`).** In a fleet of 16 workers with an overloaded store, 20 of 68 uploads met their deadline while they still advanced. They had shared a window that routine commits had shrunk to 2 MiB.
 That run was not repeated for this change alone. The order was timed in simulated time, for 27 cuts of 20 to 124 MiB and three of 1,000 MiB on a link of 100 MiB/s:
 
@@ -49,7 +54,7 @@ That run was not repeated for this change alone. The order was timed in simulate
 | Even shares | 18.8 s | 4 or 5 | 49.4 s |
 | **Smallest first** | 8.3 s | 17 | 49.4 s |
 
-A fixed window of 32 MiB was rejected: on a slow link its queue would outlast the successor's lease. So was a deadline that grows while the upload advances, as the actor must run within a minute.
+A fixed window of 32 MiB was rejected: on a slow link its queue would outlast the successor's lease. So was a deadline that grows while the upload advances, as the actor must run within a minute. And so was giving up early by the upload's rate, which a passing stall would trigger.
 The upload also no longer counts as a restore, for which its neighbours' cuts had waited.
 
 ## Cuts that were passed over
@@ -66,6 +71,11 @@ The simulator let the store come and go eight times after a death. Version 6 los
 - **The leader did not know the holder** in 4 of 102 failovers of the checker's, always after the first cut to a new follower. Only owners reported it, and those had died first. Holders now report too, which also covers a lost index.
 - **A late offer** of a hung owner replaced the cut during its salvage, and both were given up. That was found by reading.
 - **An outage that ended just before the deadline** was not credited, since the upload had waited it out and no read had failed. The head is now read beside the upload.
+
+## What is worse
+
+On one machine with one disk for workers and store, six bursting agents stalled that store. Four of them waited out their deadlines, and first ran after 15 to 24 s from the generation that version 6 had run after 3 s.
+Their neighbours' silence rose from about 3 s to 3.7 s, as each now needed a commit. That run was before the window and the last row of the first table.
 
 ## Wrong guesses
 
