@@ -34,7 +34,11 @@ func (t *task) onSaver(sv *saver) bool {
 	case life.Fence:
 		t.depart(sv, func() { t.onModel(sv.in) })
 	case life.Commit:
-		if c := sv.in.cut; t.Owner.Node != c.rebuiltOn {
+		if c := sv.in.cut; c == nil {
+			t.sim.violate("%s is handed over without a last cut", t.ID)
+			t.fail(errInjected)
+			break
+		} else if t.Owner.Node != c.rebuiltOn {
 			t.sim.violate("%s is handed to %q, and was rebuilt on %q", t.ID, t.Owner.Node, c.rebuiltOn)
 		}
 		sv.last.then = finish
