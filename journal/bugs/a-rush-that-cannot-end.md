@@ -23,3 +23,5 @@ Not built: having a worker that has been late keep longer leases from the store.
 A model that read the fix found that the monitor was made ordinary early in a switch. It now comes last but one. The figures are from before that.
 
 **Test.** `TestTheThreadThatEndsARushOutranksAllThatAreStillInIt` checks the priorities during a switch.
+
+With the fix, [two runs](../where-the-time-goes.md) of 18 such workers with fewer actors had one false death and eight. None of the five that we looked at had a worker that held every core.
