@@ -982,3 +982,45 @@ These were my wrong turns:
 | 4 | After one slow takeover a worker was avoided for five minutes, and stayed a follower. In 20 of 24 takeovers it then only stored the cut, and the actor started cold elsewhere | The count of unheard runs | 4f0024b7 |
 | 5 | An outage that began within 3 s of a move, restore or restart stopped all cuts for its whole length | Reading, then `cutsGoOn` | 99644d16 |
 | 6 | A follower that restarted dropped its cuts, and a resting actor's owner went on reporting them | Reading | 99644d16 |
+| 7 | An outage that began 0.2 s after a move still stopped all cuts. I infer that the first cut went to the store before the follower was named, and so had no deadline | `cutsGoOn` | 3ac49566 |
+
+### Runs
+
+"Own" is Stet's own store, and "S3" is `--as-s3`. The load is the median of samples, on 32 cores, with the highest in brackets. Few checkpoints are requested of bursty actors, so p99 is the longest pause or near it.
+No seed was run twice, and no limit was changed. **No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte, or a word of an unheard instance.**
+
+| Commit | Seed | Store | Stories | Faults | Unheard runs met | Load | Pause, p99 (as workers report it) | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 87d64be6 | 59003 | Own | The unheard ones | 64 | Not counted | 42 (55) | 45 ms (31) | **Failed:** find 1 |
+| c4a03585 | 59004 | S3 | Bursty | 81 | Not counted | 70 (109) | 51 ms (35) | **Failed:** find 1, four times |
+| 13071670 | 59005 | Own | Bursty | 49 of 70 | 4 | 67 (99) | 58 ms (33) | **Failed:** a new errand read a file of a suspended actor, which the manual rules out. Interrupted |
+| 13071670 | 59006 | S3 | Outages, restarts and calls | 63 | 1 | 67 (99) | 40 ms (30) | Passed. Its logs show find 4 |
+| c81ca47c | 59007 | S3 | Early outages, and the errands' | 25 | 1 | 88 (156) | 54 ms (51) | **Failed:** find 5 |
+| 3be00b19 | 59008 | Own | Bursty | 81 | 10 | 92 (155) | 73 ms (37) | **Failed:** finds 1 and 5, two false alarms, and an unasked move |
+| 4dc93483 | 59009 | S3 | The usual ones, with errands, not bursty | 74 | 2 | 99 (126) | 64 ms (29) | Passed |
+| 06c97392 | 59010 | S3 | Bursty, with `huge` and `tenant` | 81 | 28 | 99 (128) | 88 ms (36) | Passed |
+| ade157f2 | 59011 | Own | Bursty | 105 | 7 | 150 (206) | **188 ms** (69) | **Failed:** pauses |
+| ade157f2 | 59012 | S3 | A recovery, a key's change, full and hung disks, lost controllers | 36 | 4 | 172 (206) | 75 ms (32) | Passed |
+| f47ef7c1 | 59021 | Own | Bursty | 300 | 34 | 184 (495) | **252 ms** (71) | **Failed:** pauses, two silences of 2 minutes, one stalled connection |
+| f47ef7c1 | 59022 | S3 | Bursty | 300 | 69 | 171 (495) | **172 ms** (73) | **Failed:** pauses, eight stalled connections, one cut of 15.6 s |
+| ebe87b38 | 59031 | Own | Bursty | 151 | 10 | 133 (160) | 47 ms (31) | Passed |
+| ebe87b38 | 59032 | Own | Bursty | 151 | 8 | 129 (160) | 57 ms (46) | **Failed:** find 7 |
+| ebe87b38 | 59033 | S3 | Bursty | 152 | 20 | 128 (160) | 70 ms (33) | Passed |
+| ebe87b38 | 59034 | S3 | Bursty | 153 | 12 | 111 (159) | 54 ms (31) | Passed |
+| 6f2e108d | 59035 | Own | `upgrade` from d18bb8b5, bursty | 14 | 0 | 40 (42) | 16 ms (19) | Passed |
+| 8ef48025 | 59041 to 59043 | Own, own, S3 | `hot-early-outage`, 24 times | 59 | 0 | 23 (35) | 50 ms at most (41) | Passed |
+| 5a73ce85 | 59051 | Own | Bursty | 152 | 14 | 68 (249) | **119 ms** (65) | **Failed:** pauses, one stalled connection |
+| 5a73ce85 | 59052 | Own | Bursty | 151 | 5 | 62 (249) | **127 ms** (59) | **Failed:** pauses |
+| 5a73ce85 | 59053 | S3 | Bursty | 150 | 14 | 71 (249) | 50 ms (59) | Passed |
+| 5a73ce85 | 59054 | S3 | Bursty | 150 | 24 | 69 (249) | 80 ms (48) | Passed |
+
+- **Seeds 59021 and 59022** ran side by side. All their violations but the pauses fell within four minutes in which other work took the load to 495. A sandbox then took 4 to 12 s to start, in both clusters, and many threads waited for the kernel's lock on mounts.
+  The two silent actors were also refused again and again, as other mounts on the machine had their device numbers.
+- **Seed 59051.** Its connection stalled in a move whose target took 12 s to start a sandbox, at a load of over 200. That is the known `ASlowTargetStallsAMovesConnections`. Its one pause over 100 ms, of 38, fell in that move's half minute.
+- **Seed 59008.** The false alarms were of `cutsGoOn`: a restarted worker, or one with a new follower, shows no age for a cut that still exists. The rule now remembers the newest cut that was shown.
+  The move followed 21 s in which no gateway reached a worker that had been killed and started again just before an outage. d18bb8b5 did the same in two of four directed tries, and 4dc93483 in none. I did not find the cause.
+- Four earlier runs, on a checker that was still being written, are left out. One failed on the slow store above, one passed, and two were interrupted.
+- `hot-early-outage` has no sure way to put a first cut before the follower is named, so its passes say little about find 7.
+- With limits on speed off, as in `go test`, `firstSendsWait` and `cutsGoOn` judge nothing, and `followersCutsStand` only the cuts of the last 10 s.
+
+Not checked: separate machines, a real outside S3 service, actors of over 600 MiB, coded packs, `--direct` and zones with bursty actors, and the feed as a channel of an unheard instance.
