@@ -49,6 +49,8 @@ By reading, the keeper's two changed tests are as strict: the typed key only mak
 **Cause.** A sleeper that is needed for a call is stopped in the pause. It counted as unchanged if it had been switched once and stood at the same instruction. But the interrupt makes a call look once more, and a call that succeeds then passes both checks.
 A child is a zombie a moment before its parent is woken, which is the likely way there in CI. The cut would have held both the zombie and a parent that had reaped it.
 
-**Fix.** Such a sleeper must also have a result that means "interrupted". Otherwise the attempt is spoilt. The cross-check had this rule for itself, for timeouts and packets only, and has lost its copy.
+**Fix.** Such a sleeper must also have a result that means "interrupted". Otherwise the attempt is spoilt.
+
+**A wrong step.** The cross-check has a like rule for timeouts and packets, and I removed it as a copy. It is none: it runs after the stop has been hidden, which ends a sleep whose time is up. `TestACutMakesNoSleeperMeetItsFilter` then failed once, and the rule is back. A real cut is spoilt by such a timeout anyway.
 
 **Test.** `TestASleeperWhoseCallEndsAsItIsStoppedSpoilsThePause` makes the moment last: `setpgid` moves a zombie into the awaited group, which wakes nobody. It failed ten runs of ten without the fix.

@@ -2,8 +2,11 @@ package tracee
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/engine/tracee/amd64"
 )
 
 // CrossCheck returns an error if /proc or kcmp contradicts what was read from the kernel's
@@ -36,10 +39,22 @@ func (g *Group) CrossCheck() error {
 				}
 			}
 		}
-		return tr.rouseAny(tr.threads)
+		sleepers := slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return t.state != asleep })
+		if err := tr.rouseAny(sleepers); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(sleepers, (*Thread).returnedByItself) {
+			return obstacle.Woken
+		}
+		return nil
 	}, nil)
 	if err == nil {
 		g.woken.Store(false) // That they could have woken would hide every difference.
 	}
 	return err
+}
+
+// returnedByItself reports whether a sleeper's call had ended when it was stopped, with a timeout or a packet to explain that.
+func (t *Thread) returnedByItself() bool {
+	return !t.Waiting() && t.Regs.Rax != amd64.Interrupted && (t.Sleep.exposed || t.Sleep.endsBefore(hostproc.Monotonic()))
 }
