@@ -1013,10 +1013,14 @@ No seed was run twice, and no limit was changed. **No run showed a lost acknowle
 | 5a73ce85 | 59052 | Own | Bursty | 151 | 5 | 62 (249) | **127 ms** (59) | **Failed:** pauses |
 | 5a73ce85 | 59053 | S3 | Bursty | 150 | 14 | 71 (249) | 50 ms (59) | Passed |
 | 5a73ce85 | 59054 | S3 | Bursty | 150 | 24 | 69 (249) | 80 ms (48) | Passed |
+| 5a73ce85 | 59055 | Own | Bursty | 153 | 9 | 44 (150) | 33 ms (41) | Passed |
+| 5a73ce85 | 59056 | Own | Bursty | 151 | 8 | 48 (150) | 68 ms (59) | Passed |
 
 - **Seeds 59021 and 59022** ran side by side. All their violations but the pauses fell within four minutes in which other work took the load to 495. A sandbox then took 4 to 12 s to start, in both clusters, and many threads waited for the kernel's lock on mounts.
   The two silent actors were also refused again and again, as other mounts on the machine had their device numbers.
 - **Seed 59051.** Its connection stalled in a move whose target took 12 s to start a sandbox, at a load of over 200. That is the known `ASlowTargetStallsAMovesConnections`. Its one pause over 100 ms, of 38, fell in that move's half minute.
+- **Seed 59052** had two pauses over 100 ms, of 42: one of 117 ms at a load of 55, and one of 127 ms as the load began to rise. I did not find where that time went.
+  Seeds 59055 and 59056 were run after those two had failed, with less beside them. They do not undo those failures.
 - **Seed 59008.** The false alarms were of `cutsGoOn`: a restarted worker, or one with a new follower, shows no age for a cut that still exists. The rule now remembers the newest cut that was shown.
   The move followed 21 s in which no gateway reached a worker that had been killed and started again just before an outage. d18bb8b5 did the same in two of four directed tries, and 4dc93483 in none. I did not find the cause.
 - Four earlier runs, on a checker that was still being written, are left out. One failed on the slow store above, one passed, and two were interrupted.
