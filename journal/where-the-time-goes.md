@@ -14,7 +14,7 @@ They took 294 core-hours. About a sixth of that was clusters that stood idle aft
 
 ## The job
 
-**It is not the full size.** The largest machines that we could join had 8 cores, 32 GiB and 24 GB of disk, so a worker began with 8 or 9 actors in place of 75. Hot agents had 2 GiB of files in place of 5.
+**It is not the full size.** The largest machines that we could join had 8 cores, 32 GiB and 24 GB of disk, so a worker began with 8 or 9 actors in place of 75. More such machines were to be had, but the runs were capped at 300 core-hours. Hot agents had 2 GiB of files in place of 5.
 150 agents of 1 GiB in C, Node and Python ran on 18 such workers: 86 idle or ticking, 52 typical, 6 hot and 6 bursting. None read a model's replies. The store had 18 machines of 4 cores, and there was one controller.
 A worker was cut off every 35 s, and returned without actors. Its actors stayed where they had gone, so later deaths met up to 23.
 
