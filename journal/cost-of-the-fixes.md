@@ -161,3 +161,37 @@ d18bb8b5 and b8b307a4 ran alternately, three times each, on an otherwise idle vi
 | Seconds that the machine's processors waited for their host | 4, 83, 5 | 10, 8, 10 |
 
 All six of the hot agent's deaths lost more than five of d18bb8b5's six, by about a second. At its oldest cut the two are alike, so the moments of the deaths may explain it. It was not traced.
+
+[More deaths](where-the-time-goes.md#the-second-that-de328d9d-seemed-to-cost) showed that this was chance.
+
+## The one save path
+
+Each build ran in turn with d18bb8b5, three times, on an otherwise idle virtual machine with 32 cores (AMD EPYC). The later build's benchmark drove both, and every agent's check passed. 0c88b206 has the product of 5a73ce85.
+
+    stet bench --stet PATH --actors 13 --memory 512MiB --files 200MiB --workloads c,node,python --workers 2 --windows 0 --drains 0 --rest 5s --settle 10s --deaths 2
+
+| Each run's | d18bb8b5 | 277e24f2 | d18bb8b5 | 0c88b206 |
+|---|---|---|---|---|
+| Median of seconds lost | 2.08, 2.50, 2.14 | 2.23, 1.98, 2.11 | 2.05, 1.86, 2.15 | 2.10, 1.88, 2.20 |
+| Worst idle agent | 2.32, 3.27, 2.61 | 2.89, 2.48, 2.70 | 2.29, 2.29, 2.60 | 2.53, 2.25, 3.71 |
+| Worst typical agent | 2.26, 4.15, 2.46 | 2.98, 2.15, 2.71 | 3.06, 1.97, 3.20 | 2.80, 2.16, 3.70 |
+| The hot agent's worse death | 3.82, 5.96, 4.78 | 4.14, 4.65, 2.39 | 4.39, 3.69, 4.07 | 4.67, 4.38, 3.92 |
+| Its better one | 2.31, 5.09, 2.83 | 3.72, 2.30, 2.11 | 3.80, 2.39, 2.30 | 4.41, 4.18, 1.99 |
+| Its longer silence | 2.01, 3.52, 1.93 | 3.79, 2.26, 3.21 | 3.49, 1.95, 2.84 | 2.03, 1.58, 4.05 |
+| Median pause of typical agents (ms) | 6.1, 6.1, 5.7 | 5.6, 5.4, 7.4 | 6.5, 7.5, 5.9 | 5.8, 6.5, 5.1 |
+| Longest of all agents' last pauses (ms) | 9.2, 14.2, 7.5 | 7.0, 12.9, 11.5 | 8.4, 9.2, 6.6 | 16.4, 8.7, 6.1 |
+
+In the second pair the hot agent lost 3.9 s on average, against 3.4; in the first 3.2, against 4.1. Its cut's age makes that second pair's difference: it was back after 2.1 s, against 2.2.
+The last run's worst idle and typical agents lost more than in any run of d18bb8b5 beside it. Neither a gain nor a cost shows beyond the spread of the runs. [Bursting agents on one disk](where-the-time-goes.md#bursts) are silent for longer.
+
+One C agent of 1 GiB also ran alone, with `--files 200MiB --windows 2`. Such short runs give a slowdown only to about five points.
+
+| Each run's | d18bb8b5 | dbaf8c04 |
+|---|---|---|
+| Slowdown of a typical agent (%) | -1.1, 1.2, 1.5 | 4.6, -0.1, 3.9 |
+| Of a hot one | 7.8, 5.1, 1.2 | 6.6, 5.4, 5.2 |
+| A typical agent's longest pause (ms) | 7.2, 8.9, 9.2 | 7.7, 7.1, 15.3 |
+| A hot one's | 13.8, 12.2, 19.0 | 12.0, 8.1, 5.0 |
+| A hot one's slowest acknowledgment (s) | 1.4, 1.0, 2.0 | 2.1, 1.1, 2.0 |
+
+Two of the three typical slowdowns are above all of d18bb8b5's, so a cost of two or three points is not ruled out.

@@ -10,7 +10,7 @@ When a busy fleet's worker dies, half of its actors lose under 2.8 s, which is w
 | Did de328d9d cost a hot actor a second? Which way to store a takeover's cut is best? | The differences need many deaths on quiet cores. | Eight machines of 8 cores |
 | Where does a death's time go when the dead worker's actors scatter over busy workers? | On one machine links cost nothing, and successors share cores and a disk. | Two reference workers' actors on 18 workers, and a store that holds them |
 
-They took 294 core-hours. About a sixth of that was clusters that stood idle after their runs.
+They took 294 core-hours. About a quarter of that was clusters that stood idle after their runs.
 
 ## The job
 
@@ -125,7 +125,7 @@ The store's sharing of the disk causes nearly all of it. Before the one save pat
 2. Three copies of each burst left 4 to 13 GB of dirty pages, and the store stalled: even writes of leases timed out. All of the worker's actors then aged alike, by 7 to 25 s. With the store on tmpfs, typical ones stayed under a second.
 3. A takeover's upload went to that same store. 744 MB took 18.5 s, and several ran into the deadline of 30 s.
 
-The one path also writes each burst to a spool and a follower. On this one disk 11 to 12 GB were then free at the least, followers refused cuts, and typical actors aged by up to 54 s. Our attempt to measure the disk's use by kind failed.
+The one path also writes each burst to a spool and a follower. On this one disk 11 to 12 GB were then free at the least, followers refused cuts, and typical actors aged by up to 54 s, against 21. Our attempt to measure the disk's use by kind failed.
 
 ## The second that de328d9d seemed to cost
 
@@ -148,7 +148,7 @@ The first attempt is a control: six groups of 10 to 12 deaths of one build had m
 | 2 | False deaths beside a busy disk | Three of four on `--as-s3`, and the one on Stet's own store | Find what a heartbeat waits for on that disk. The log is our guess. |
 | 3 | A follower without disk | Hot cuts were 7 s old at the median, and 42 on `--as-s3`, against a period of 3 | Measure the copies by kind, and shrink them. Repeat on larger disks, where this may not arise. |
 | 4 | A death's actors crowd one successor on S3 | 11 and 14 on one worker; typical ones first ran after 7.6 s at the median, against 1.7 | Limit the actors of one owner that a worker follows. |
-| 5 | The upload before a hot actor is heard | 0.8 to 1.6 GB at 125 to 410 MB/s; it takes about 6 core-seconds for each GB | Bound the backlog, and store packs without encoding them again. |
+| 5 | The upload before a hot actor is heard | 0.8 to 1.6 GB at 125 to 410 MB/s; the worker uses about 6 core-seconds for each GB meanwhile | Bound the backlog, and store packs without encoding them again. |
 | 6 | The successor's processors | Saturated for 75% of the last tenth's time. Stet uses 1.7 of a worker's 2.9 cores. | Profile the worker. Repeat on hosts that withhold nothing. |
 | 7 | Ticking actors' cadence | They lose 3.6 s at the median, and idle ones 2.1 | Cut them every 3 s or sooner. |
 | 8 | The lease | 61% of the time of nine failovers in ten | Only after 2, since a shorter one ends falsely more often. |
