@@ -31,7 +31,7 @@ func TestASignedURLIsSoughtAmongAThousandActors(t *testing.T) {
 	check(t, forks.Wait())
 
 	id := address.SandboxID{Name: box.Name, Actor: box.Id}.String()
-	sum := sha256.Sum256([]byte("note:write::" + token + "." + pki.ControllersMAC("", "sandbox "+id+" for "+token)))
+	sum := sha256.Sum256([]byte("note:write::" + token + "." + pki.ControllersMAC(c.keys[0].Text(), "sandbox "+id+" for "+token)))
 	upload := func(path string) string {
 		query := url.Values{"path": {path}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(sum[:])}}
 		return c.post(c.controllers[0], "", "/files?"+query.Encode(), false, nil)
