@@ -144,6 +144,7 @@ func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 	upload, sequence := s.Upload, s.Upload.Kept().Cut.Sequence
 	in.spool.inherited.Store(false)
 	in.watermark.commit(saved)
+	in.protected.commit(saved)
 	in.updateStatus(func(status *Status) {
 		in.spool.failure = ""
 		status.Generation, status.CutAt, status.LastError = upload.Generation, s.Cut.At, ""

@@ -32,11 +32,11 @@ func (h *watermark) stop() Moment {
 	return h.now
 }
 
-// commit says that all before m is saved.
+// commit says that all before m is saved, and wakes those who wait.
 func (h *watermark) commit(m Moment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.saved = m; h.advanced != nil {
+	if h.saved = max(h.saved, m); h.advanced != nil {
 		close(h.advanced)
 		h.advanced = nil
 	}

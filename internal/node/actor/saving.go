@@ -31,6 +31,9 @@ type saver struct {
 	feed      *ship.Feed
 	spool     spool
 	watermark watermark
+	// protected is the same for cuts that the follower or the store has taken, and setbacks counts those that have got to neither.
+	protected watermark
+	setbacks  atomic.Uint64
 	// Once capturing has ended, no checkpoint goes on trying to capture the actor.
 	capturing   context.Context
 	endCaptures context.CancelFunc

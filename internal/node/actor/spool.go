@@ -146,7 +146,12 @@ func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
 	done := in.client().Delivering()
 	go func() { // Only the next provisional cut waits for this.
 		in.awaitHostFiles(d, c.HostFiles, filesSaved)
-		done(d.Finish(c.At, offer) != nil)
+		taken, err := d.Finish(c.At, offer)
+		if done(err != nil); taken {
+			in.protected.commit(c.moment)
+		} else if in.protected.pending(c.moment-1) != nil { // Otherwise its commit has overtaken it.
+			in.noteSetback()
+		}
 	}()
 	return stats, nil
 }

@@ -18,21 +18,29 @@ func (m *Machine) takeGrant() {
 	if !m.Scheduler().Begin(uint64(max(0, charged-m.charged)) / sched.Shrink) {
 		return
 	}
-	if grant.Provisional {
-		m.examine(Step{Job: &Job{Purpose: Follow}, MayWait: m.Scheduler().MayWait()}, charged)
-		return
-	}
-	label, requests := m.takeRequests()
-	if len(requests) == 0 {
-		m.examine(Step{Job: &Job{Purpose: Routine, whole: grant.Whole}, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
+	job := m.jobFor(grant)
+	if job.Purpose != Requested && !grant.Urgent {
+		m.examine(Step{Job: job, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
 		return
 	}
 	m.charged = charged
-	m.begin(&Job{Purpose: Requested, Label: label, Then: func(o Outcome) {
+	m.begin(job)
+}
+
+// jobFor takes the requests that a granted cut can answer.
+func (m *Machine) jobFor(grant sched.Job) *Job {
+	if grant.Provisional {
+		return &Job{Purpose: Follow}
+	}
+	label, requests := m.takeRequests()
+	if len(requests) == 0 {
+		return &Job{Purpose: Routine, whole: grant.Whole}
+	}
+	return &Job{Purpose: Requested, Label: label, Then: func(o Outcome) {
 		for _, r := range requests {
 			r.Then(o)
 		}
-	}})
+	}}
 }
 
 // examine begins the routine job of s, if the actor has done enough.

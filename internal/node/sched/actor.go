@@ -42,6 +42,8 @@ type Job struct {
 	Provisional bool
 	// Whole says that it is the one of [Terms.Whole].
 	Whole bool
+	// Urgent says that it answers [Plan.Urge], and so is taken however little the actor has done.
+	Urgent bool
 }
 
 // An Outcome is how a cut ended. The zero value is one that was called off.
@@ -83,6 +85,7 @@ type Actor struct {
 	Terms
 	account
 	stream
+	urgency
 	// Grant is for the plan's driver.
 	Grant func(Job)
 
@@ -169,6 +172,8 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 		return time.Time{}
 	case a.backoff.waits():
 		return a.backoff.until
+	case a.urged:
+		return a.began
 	case a.first:
 		period -= time.Duration(0.8 * a.Phase * float64(period))
 	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.

@@ -82,6 +82,19 @@ func (c *Client) Leave() { c.s.update(func(time.Time) { c.s.plan.Leave(c.a) }) }
 // Ask is [Plan.Ask].
 func (c *Client) Ask() { c.s.update(func(time.Time) { c.s.plan.Ask(c.a) }) }
 
+// Urge is [Plan.Urge].
+func (c *Client) Urge() (urged bool) {
+	c.s.update(func(now time.Time) { urged = c.s.plan.Urge(now, c.a) })
+	return urged
+}
+
+// Cheap is [Actor.Cheap].
+func (c *Client) Cheap() bool {
+	c.s.mu.Lock()
+	defer c.s.mu.Unlock()
+	return c.a.Cheap(time.Now())
+}
+
 // Quiet is [Plan.Quiet].
 func (c *Client) Quiet(quiet bool) { c.s.update(func(time.Time) { c.s.plan.Quiet(c.a, quiet) }) }
 

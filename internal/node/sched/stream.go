@@ -163,6 +163,8 @@ func (a *Actor) commitAge(now time.Time, r Rates) time.Duration {
 	switch {
 	case !a.Sooner || a.first:
 		return 0
+	case r.Commit == 0 && a.urgent:
+		return aim
 	case r.Commit == 0:
 		return min(storeShare*a.storing, a.Interval)
 	case a.Lags(now) || a.lacked > mostBacklog:
@@ -186,7 +188,7 @@ func (a *Actor) commitDue(now time.Time, r Rates) time.Time {
 func (a *Actor) streamDue(due time.Time, followerPeriod time.Duration) time.Time {
 	slowest := a.saved.Add(max(followerAim, min(pauseShare*a.pause, a.Interval)))
 	switch {
-	case a.backoff.waits():
+	case a.backoff.waits() || a.urged:
 		return due
 	case a.hot() && a.Sooner:
 		return later(slowest, a.saved.Add(followerPeriod))
@@ -212,7 +214,7 @@ func (a *Actor) schedule(now time.Time, affordable, followerPeriod time.Duration
 		if a.size <= small {
 			grace = commitGrace
 		}
-		a.deadline, a.spools = a.streamAt, a.ahead || a.commit != nil || a.commitFrom.After(later(now, a.streamAt.Add(grace)))
+		a.deadline, a.spools = a.streamAt, a.urged || a.ahead || a.commit != nil || a.commitFrom.After(later(now, a.streamAt.Add(grace)))
 		if !a.spools {
 			a.deadline, a.streamAt = later(due, a.commitFrom), a.streamAt.Add(grace)
 		}

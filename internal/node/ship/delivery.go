@@ -92,19 +92,19 @@ func (d *Delivery) sendHostFile(f fileref.HostFile) error {
 }
 
 // Finish offers the cut of that instant, and ends the delivery. All the cut's new packs must have been added.
-// It returns why the follower has not taken the cut, unless the delivery has been stopped.
-func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) error {
+// If the follower has not taken the cut, the error says why, unless the delivery has been stopped.
+func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) (taken bool, _ error) {
 	defer d.Stop()
 	err := d.offer(o)
 	if errors.Is(err, context.Canceled) {
-		return nil
+		return false, nil
 	} else if err == nil {
 		d.feed.noteTaken(d.to, o.Cut.Sequence, at)
 	}
 	if failed := err != nil; d.feed.failing.Swap(failed) != failed && failed {
 		slog.Info("a follower stays behind", "id", d.feed.id, "reason", err)
 	}
-	return err
+	return err == nil, err
 }
 
 // offer returns once the follower has taken a cut. It also sends what the follower lacks of earlier cuts, as a new follower does.
