@@ -64,16 +64,20 @@ func (in *saver) Now() Moment {
 
 // AwaitSaved returns, once that lies past m, the moment before which all are saved. It asks for no checkpoint.
 func (in *saver) AwaitSaved(ctx context.Context, m Moment) (Moment, error) {
-	for advanced := in.watermark.pending(m); advanced != nil; advanced = in.watermark.pending(m) {
+	return in.watermark.await(ctx, m)
+}
+
+func (h *watermark) await(ctx context.Context, m Moment) (Moment, error) {
+	for advanced := h.pending(m); advanced != nil; advanced = h.pending(m) {
 		select {
 		case <-advanced:
 		case <-ctx.Done():
 			return m, context.Cause(ctx)
 		}
 	}
-	in.watermark.mu.Lock()
-	defer in.watermark.mu.Unlock()
-	return in.watermark.saved, nil
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.saved, nil
 }
 
 // Save returns nil once a committed generation holds the moment m, taking a checkpoint unless

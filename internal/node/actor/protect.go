@@ -39,6 +39,11 @@ func (in *saver) Protect(ctx context.Context, m Moment) error {
 	}
 }
 
+// AwaitProtected is [saver.AwaitSaved] for cuts that the follower or the store has.
+func (in *saver) AwaitProtected(ctx context.Context, m Moment) (Moment, error) {
+	return in.protected.await(ctx, m)
+}
+
 // urgeFor reports whether a cheap cut that holds m is under way or about to be.
 func (in *saver) urgeFor(m Moment) bool {
 	if in.Now() > m && in.Cheap() {
