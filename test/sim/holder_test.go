@@ -113,6 +113,28 @@ func TestAFirstCutThatOnlyItsHolderReportsIsCommitted(t *testing.T) {
 	}
 }
 
+func TestADrainWaitsForACutThatItsOwnerHasYetToReport(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		s := New(1)
+		populate(s, 3, 1)
+		owner := s.byName[s.Running("a0")[0]]
+		holder := s.Workers[slices.IndexFunc(s.Workers, func(w *Worker) bool { return w != owner })]
+		owner.Checkpoint("a0")
+		s.Run(time.Second)
+		holder.run.take("a0", s.newProvisional(owner.Name, owner.instances["a0"].epoch, s.heads["a0"].stored("a0"), nil))
+		s.Cordon(holder, true)
+		if s.Run(2 * time.Second); holder.drainedUnder != 0 {
+			t.Fatal("the drain has ended before the owner could name the holder")
+		}
+		if ahead {
+			owner.Stream("a0", holder)
+		}
+		if s.Run(10 * time.Second); (holder.drainedUnder == 0) != ahead {
+			t.Errorf("the store lacks the cut: %t; the drain has ended: %t", ahead, holder.drainedUnder != 0)
+		}
+	}
+}
+
 func TestALateOfferCostsNoAdoption(t *testing.T) {
 	for seed := range *seeds / 5 {
 		s, holder := adopting(t, seed, seed%4, life.Claim)

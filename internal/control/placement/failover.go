@@ -36,7 +36,9 @@ type failover struct {
 	// newHolder, unless it is nil, is the last worker to have begun to report a cut, which was of newEpoch.
 	newHolder *node
 	newEpoch  uint64
-	slow      slowFollowers
+	// ownerDue is until when the owner may yet name newHolder. It is 0 once it has.
+	ownerDue time.Duration
+	slow     slowFollowers
 	// settlesAt is 0 unless the actor is busy. From then on it may be dealt another follower.
 	settlesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.

@@ -20,7 +20,8 @@ const (
 )
 
 // lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere.
-const lastFollowing = 30 * time.Second
+// An owner samples its actors once a second, so it can name a holder that much later than the holder itself does. ownersLag bounds that.
+const lastFollowing, ownersLag = 30 * time.Second, 5 * time.Second
 
 // noteCutHolder takes the address that the owner of an actor's epoch reports. The record keeps the last name, so that it is seldom written.
 func (fo *failovers) noteCutHolder(a *actor, address string) {
@@ -36,6 +37,9 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 		return
 	}
 	a.failover.cut = cutHeld
+	if told := a.failover.newHolder; told != nil && told.Address == address {
+		a.failover.ownerDue = 0
+	}
 	if n == nil || n.Address != address {
 		i := slices.IndexFunc(fo.s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
 		if i < 0 {
@@ -107,7 +111,7 @@ func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
 		}
 		a := fo.s.find(in.ID)
 		if in.Epoch >= a.failover.newEpoch && (a.at == nil || in.Epoch >= a.epoch) && (!first || a.CutHolder == "") {
-			a.failover.newHolder, a.failover.newEpoch = t.node, in.Epoch
+			a.failover.newHolder, a.failover.newEpoch, a.failover.ownerDue = t.node, in.Epoch, fo.s.now+ownersLag
 		}
 	}
 	t.cuts = held
@@ -197,6 +201,13 @@ func (fo *failovers) reliedOn(n *node) (name string) {
 	for a := range n.cuts {
 		if a.failover.cut == cutHeld && !fo.s.wantsRest(a) {
 			name = max(name, a.Spec.Name)
+		}
+	}
+	for _, t := range n.tenures {
+		for _, in := range t.cuts {
+			if a := fo.s.actors[in.ID]; a != nil && a.failover.newHolder == n && fo.s.now < a.failover.ownerDue && !fo.s.wantsRest(a) {
+				name = max(name, a.Spec.Name)
+			}
 		}
 	}
 	return name
