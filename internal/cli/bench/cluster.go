@@ -46,6 +46,9 @@ func (c Cluster) Command(ctx context.Context, args ...string) error {
 	return nil
 }
 
+// The keys of processorTimes that are no role.
+const wholeMachine, allActors, allButActors = "the machine", "actors", "all but actors"
+
 // processorTimes returns the processor time so far of the whole machine, of its actors, and of each role without its actors.
 func (t *trial) processorTimes(ctx context.Context) (map[string]time.Duration, error) {
 	nodes, err := t.Client.Nodes(ctx)
@@ -73,7 +76,7 @@ func (t *trial) processorTimes(ctx context.Context) (map[string]time.Duration, e
 				return nil
 			}
 			used := groupTime(path)
-			times["actors"], times[role] = times["actors"]+used, times[role]-used
+			times[allActors], times[role] = times[allActors]+used, times[role]-used
 			return fs.SkipDir
 		})
 	}
@@ -83,8 +86,8 @@ func (t *trial) processorTimes(ctx context.Context) (map[string]time.Duration, e
 	}
 	stat, err := proc.Stat()
 	cpu := stat.CPUTotal
-	times["the machine"] = time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * float64(time.Second))
-	times["all but actors"] = times["the machine"] - times["actors"]
+	times[wholeMachine] = time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * float64(time.Second))
+	times[allButActors] = times[wholeMachine] - times[allActors]
 	return times, err
 }
 
