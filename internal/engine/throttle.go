@@ -49,14 +49,14 @@ func (b *throttle) Set(level memory.Level) {
 	b.level = max(b.level, level)
 }
 
-func (b *throttle) AwaitTurn() {
-	priority.GiveWay()
+func (b *throttle) AwaitTurn() (done func()) {
 	b.mu.Lock()
 	turn := b.turn
 	b.mu.Unlock()
 	if turn != nil {
 		<-turn
 	}
+	return priority.GiveWay()
 }
 
 func (b *throttle) Settle() error { return b.settle() }

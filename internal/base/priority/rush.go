@@ -18,8 +18,8 @@ import (
 // the very threads that it waits for. So after each spurt, ordinary threads get a breather.
 const spurt, breather = 40 * time.Millisecond, 8 * time.Millisecond
 
-// With fewer processors than this, real-time threads soon hold them all.
-const fewestCPUs = 4
+// On a single processor, a real-time thread that polls would keep it from the thread that it waits for.
+const fewestCPUs = 2
 
 // The real-time priorities of the threads in a rush, and of those that it needs to end.
 const inRush, aboveRush = 1, 2
@@ -30,8 +30,10 @@ var rush struct {
 	sync.Mutex
 	users   int
 	granted bool
-	over    chan struct{} // nil unless there are users
 }
+
+// rushOver is closed when the rush ends, and nil unless it has users. It changes under the rush's lock.
+var rushOver atomic.Pointer[chan struct{}]
 
 // Rush lets the threads of the calling process preempt ordinary ones until done, which may be
 // called again. Rushes may overlap. They are not granted before [Raise], on a small host, or if it refuses.
@@ -46,17 +48,17 @@ func Rush() (done func(), granted bool) {
 	rush.Lock()
 	defer rush.Unlock()
 	if rush.users++; rush.users == 1 {
-		rush.over = make(chan struct{})
+		over := make(chan struct{})
+		rushOver.Store(&over)
 		rush.granted = setPolicy(unix.SCHED_RR, inRush) == nil
-		go breathe(rush.over)
+		go breathe(&over)
 	}
 	return sync.OnceFunc(func() {
 		rush.Lock()
 		defer rush.Unlock()
 		if rush.users--; rush.users == 0 {
-			close(rush.over)
-			rush.over = nil
 			queue()
+			close(*rushOver.Swap(nil))
 		}
 	}), rush.granted
 }
@@ -72,35 +74,42 @@ func Contended() bool {
 }
 
 // breathe interrupts a rush now and then, until it is over.
-func breathe(over chan struct{}) {
+func breathe(over *chan struct{}) {
 	after := func(d time.Duration, set func()) bool {
 		select {
-		case <-over:
+		case <-*over:
+			return false
 		case <-time.After(d):
 		}
 		rush.Lock()
 		defer rush.Unlock()
-		if rush.over == over {
+		if rushOver.Load() == over {
 			set()
 		}
-		return rush.over == over
+		return rushOver.Load() == over
 	}
 	for after(spurt, queue) && after(breather, Preempt) {
 		continue
 	}
 }
 
-// GiveWay waits a little for a rush to end. Work that could occupy every processor calls it between pieces.
-func GiveWay() {
-	rush.Lock()
-	over := rush.over
-	rush.Unlock()
-	if over != nil {
-		select {
-		case <-over:
-		case <-time.After(spurt / 2):
-		}
+// bulk has a place for each piece of bulk work that may run during a rush.
+var bulk = make(chan struct{}, runtime.NumCPU()/4)
+
+// GiveWay comes before each piece of work that could occupy every processor, and done after it. During a rush that work is real-time too, and
+// so gets only a quarter of the processors. GiveWay waits for half a spurt at most, since rushes can follow one another without a gap.
+func GiveWay() (done func()) {
+	over := rushOver.Load()
+	if over == nil {
+		return func() {}
 	}
+	select {
+	case bulk <- struct{}{}:
+		return func() { <-bulk }
+	case <-*over:
+	case <-time.After(spurt / 2):
+	}
+	return func() {}
 }
 
 // Preempt is a rush without end or breather, for a process that only ever works for moments.
@@ -153,13 +162,4 @@ func switchThreads(set func(tid int) error) error {
 		return set(tid)
 	})
 	return errors.Join(err, set(monitor()), set(self))
-}
-
-// setThread keeps the thread's nice value.
-func setThread(tid int, policy, priority uint32) error {
-	level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
-	if err != nil {
-		return err
-	}
-	return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
 }

@@ -306,7 +306,7 @@ func (pt *part) findDirty(all *survey) {
 
 // copy stages pages of a part from its process or its twin.
 func (c *Pending) copy(ctx context.Context, pt *part, from source, pages page.Ranges) error {
-	unread, err := c.tracker.copyPages(ctx, pt.space, from, pages, func() {})
+	unread, err := c.tracker.copyPages(ctx, pt.space, from, pages, atOnce)
 	if err != nil {
 		return err
 	}

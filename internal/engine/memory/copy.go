@@ -23,9 +23,12 @@ var errGone = fmt.Errorf("address space is gone: %w", obstacle.Busy)
 // copiers is how many goroutines read one address space. More only fight over its lock.
 func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
+// atOnce is the turn of a copy that the actor waits for.
+func atOnce() (done func()) { return func() {} }
+
 // copyPages stages pages of a process, and returns those that could not be read, which
-// are staged as zeros. It calls turn before each batch.
-func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages page.Ranges, turn func()) (page.Ranges, error) {
+// are staged as zeros. It calls turn before each batch, and its result after.
+func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages page.Ranges, turn func() (done func())) (page.Ranges, error) {
 	batchSize := uint64(smallBatch)
 	if pages.Len() >= largeCopy {
 		batchSize = largeBatch
@@ -37,15 +40,16 @@ func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages pa
 	// Waking a thread costs as much as copying a hundred pages.
 	err := parallel.All(min(copiers(), (len(all)+1)/2), func(int) error {
 		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
-			turn()
-			r := reader{source: from}
-			if err := t.stage.Fill(s.name, all[n-1], func(places []stage.Place) {
+			done, r := turn(), reader{source: from}
+			err := t.stage.Fill(s.name, all[n-1], func(places []stage.Place) {
 				r.read(places)
 				for _, p := range places {
 					t.frames.note(p.Data, p.Offset)
 					s.filePages.note(p)
 				}
-			}); err != nil || r.err != nil {
+			})
+			done()
+			if err != nil || r.err != nil {
 				next.Store(int64(len(all)))
 				return cmp.Or(r.err, err)
 			}

@@ -200,7 +200,7 @@ func (r *round) stageFilePages(ctx context.Context, throttle Throttle) error {
 				private, err := w.privateIn(due[i])
 				var unread page.Ranges
 				if err == nil {
-					unread, err = r.copyPages(ctx, w.space, source{mem: w.mem, live: w.space}, private, func() {})
+					unread, err = r.copyPages(ctx, w.space, source{mem: w.mem, live: w.space}, private, atOnce)
 				}
 				if errors.Is(err, errGone) {
 					private = nil

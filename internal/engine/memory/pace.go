@@ -39,7 +39,7 @@ type Throttle interface {
 	// Set slows the actor, if the level calls for that, until Ahead has returned.
 	Set(Level)
 	// AwaitTurn returns when copying will delay neither a pause nor a crawling actor's next stop.
-	AwaitTurn()
+	AwaitTurn() (done func())
 	// Settle returns once each thread has left the system call that it was in, or fails.
 	Settle() error
 	// Still runs f while the actor is stopped, and returns its error. It must be brief.

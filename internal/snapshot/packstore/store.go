@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -168,6 +169,7 @@ func (ps *Store) Compressing(ctx context.Context, work func()) error {
 		return err
 	}
 	defer ps.compressors.Release(1)
+	defer priority.GiveWay()()
 	work()
 	return nil
 }
