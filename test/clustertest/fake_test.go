@@ -73,6 +73,8 @@ type fakeHost struct {
 	surplus      atomic.Int64
 	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
 	loading, detaching sync.Mutex
+	// underLock, if set, is called once while its worker holds its own lock.
+	underLock atomic.Pointer[func()]
 	// recoveryTime is how long its next worker takes to find the instances.
 	recoveryTime time.Duration
 
@@ -657,4 +659,8 @@ func (s *fakeSession) ReadAllOutput(ctx context.Context, p []byte, deliver func(
 	return s.ReadOutput(ctx, p, deliver)
 }
 
-func (in *fakeInstance) Hurry(bool) {}
+func (in *fakeInstance) Hurry(bool) {
+	if stall := in.host.underLock.Swap(nil); stall != nil {
+		(*stall)()
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,22 +59,40 @@ type verdict struct {
 	standing lease.Standing
 }
 
-// holdLease drives the node's side of the lease. It waits for nothing but time, until ctx ends.
+// maxBacklog is how many steps of the lease may wait for worker.mu. That is about half a minute's, so a worker that is stuck for good loses its lease.
+const maxBacklog = 256
+
+// holdLease drives the node's side of the lease until ctx ends. It must not take worker.mu or write the log, since either can wait for the disk.
+// It leaves such steps to a backlog, which keeps their order. See journal/bugs/a-busy-disk-ended-leases.md.
 func (w *worker) holdLease(ctx context.Context) error {
+	backlog := make(chan func(), maxBacklog)
+	var working sync.WaitGroup
+	working.Go(func() {
+		for step := range backlog {
+			step()
+		}
+	})
+	defer working.Wait()
+	defer close(backlog)
 	holder, verdicts := lease.NewHolder(rand.Text()[:12], lease.Home{ID: cmp.Or(w.home, w.Listen), Address: w.Advertise}), make(chan verdict)
 	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
 	holder.Inherit(fence.Now(), w.inherited.Bequest)
 	bequeathed := w.inherited.Bequest
 	heart := newHeart(ctx, w.Config)
 	var failing [3]bool
-	for {
+	for current := w.currentTenure(); ; {
 		for _, a := range holder.Tick(fence.Now()) {
-			go func() {
+			try := func() {
 				select {
 				case verdicts <- w.attempt(ctx, a):
 				case <-ctx.Done():
 				}
-			}()
+			}
+			if a.Way == lease.Controller { // Its report must be of the same lease.
+				backlog <- func() { go try() }
+			} else {
+				go try()
+			}
 		}
 		if beat, due := holder.Beat(fence.Now()); due {
 			heart.send(beat)
@@ -96,7 +115,7 @@ func (w *worker) holdLease(ctx context.Context) error {
 				return v.err
 			}
 			if v.err != nil && !failing[v.attempt.Way] {
-				slog.Warn("cannot renew the lease", "way", v.attempt.Way, "error", v.err)
+				go slog.Warn("cannot renew the lease", "way", v.attempt.Way, "error", v.err)
 			}
 			failing[v.attempt.Way] = v.err != nil
 			holder.Done(v.attempt, v.verdict)
@@ -116,9 +135,20 @@ func (w *worker) holdLease(ctx context.Context) error {
 			bequeathed = b
 		}
 		id, deadline := holder.Lease()
-		if err := w.applyLease(id, deadline, holder.Inherited()); err != nil {
+		t, inherited := current, holder.Inherited()
+		if inherited {
+			t = w.inherited.tenure
+		} else if t.lease != id {
+			t = newTenure(id)
+		}
+		if t == current && int64(deadline) <= t.deadline.Load() {
+			continue
+		}
+		if err := w.extend(t, deadline); err != nil {
 			return err
 		}
+		current = t
+		backlog <- func() { w.applyLease(t, inherited) }
 	}
 }
 
@@ -143,24 +173,25 @@ func (w *worker) linger(ctx context.Context) {
 	}
 }
 
-func (w *worker) applyLease(id string, deadline time.Duration, inherited bool) error {
-	t := w.currentTenure()
-	if inherited {
-		t = w.inherited.tenure
-	} else if t.lease != id {
-		t = newTenure(id)
+// extend moves the deadline of a tenure and of its actors forward.
+func (w *worker) extend(t *tenure, deadline time.Duration) error {
+	if int64(deadline) <= t.deadline.Load() {
+		return nil
 	}
-	if int64(deadline) > t.deadline.Load() {
-		if err := w.host.Extend(id, deadline); err != nil {
-			return fmt.Errorf("extend the fence: %w", err)
-		}
-		was := time.Duration(t.deadline.Swap(int64(deadline)))
-		if left := was - fence.Now(); was > 0 && left < cmp.Or(w.Lease, lease.DefaultTerm)/3 {
-			slog.Warn("the lease was renewed late: if that recurs, raise 'lease'", "left", left, "frozen", left <= 0)
-		}
+	if err := w.host.Extend(t.lease, deadline); err != nil {
+		return fmt.Errorf("extend the fence: %w", err)
 	}
+	was := time.Duration(t.deadline.Swap(int64(deadline)))
+	if left := was - fence.Now(); was > 0 && left < cmp.Or(w.Lease, lease.DefaultTerm)/3 {
+		go slog.Warn("the lease was renewed late: if that recurs, raise 'lease'", "left", left, "frozen", left <= 0)
+	}
+	return nil
+}
+
+// applyLease tells the rest of the worker of a tenure and its deadline.
+func (w *worker) applyLease(t *tenure, inherited bool) {
 	if !inherited {
-		defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
+		defer w.lives.setLease(t.lease, time.Duration(t.deadline.Load()))
 	} else if t.live() {
 		defer w.inherited.grant()
 		defer w.lives.setLease("", time.Duration(t.deadline.Load()))
@@ -168,17 +199,16 @@ func (w *worker) applyLease(id string, deadline time.Duration, inherited bool) e
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if old := w.tenure; old != t {
-		slog.Info("lease", "closed", old.lease, "open", id)
+		go slog.Info("lease", "closed", old.lease, "open", t.lease)
 		w.tenure, w.known = t, 0
 		old.end()
 	}
-	return nil
 }
 
 // reprieve lets an instance run on whose head names an earlier lease. The caller holds w.mu.
 func (w *worker) reprieve(r *running, p life.Reprieve) {
 	if err := w.host.Reprieve(p.ID, p.Until); err != nil {
-		slog.Warn("cannot extend the fence", "actor", p.ID, "error", err)
+		go slog.Warn("cannot extend the fence", "actor", p.ID, "error", err)
 		return
 	}
 	thawedHere := r.described.Load()

@@ -2,8 +2,9 @@ package worker
 
 import (
 	"net/http"
+	"time"
 
-	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/ship"
 )
@@ -17,12 +18,24 @@ func (w *worker) actors() *actor.Host {
 }
 
 // watchHeld makes a new report as soon as the worker has its first cut of an instance, whose owner may not live to tell of that.
+// Reports do not ask the copies themselves, whose locks can wait for the disk.
 func (w *worker) watchHeld() error {
-	for host := w.actors(); host != nil && chans.Await(w.ctx, host.Replicas().NewlyHeld()) == nil; {
+	for host := w.actors(); host != nil; {
+		news := false
+		select {
+		case <-host.Replicas().NewlyHeld():
+			news = true
+		case <-time.After(timers.UntilBeat(time.Second)):
+		case <-w.ctx.Done():
+			return nil
+		}
+		held := host.Replicas().Held()
 		w.mu.Lock()
-		w.version++
+		w.held = held
 		w.mu.Unlock()
-		w.hurry()
+		if news {
+			w.changed()
+		}
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -133,9 +134,11 @@ type worker struct {
 	// recovering ends once the last worker's actors have been found, or have had a restart's time for that.
 	recovering context.Context
 
-	mu      sync.Mutex // Guards the rest.
+	mu      sync.Mutex // Guards the rest. Renewals with the leader take it, so its holder must not wait for the disk.
 	tenure  *tenure
 	running map[string]*running
+	// held has the epoch of each actor elsewhere of which this worker has a cut.
+	held map[string]uint64
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
@@ -148,6 +151,9 @@ type worker struct {
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
+	}
+	if err := priority.PinProgram(); err != nil {
+		slog.Warn("a busy disk can delay the worker's heartbeats", "error", err)
 	}
 	detour, err := newDetour(config)
 	if err != nil {
