@@ -40,7 +40,8 @@ func (d dispatcher) followRound() {
 	}
 	decide := func() {
 		var followers placement.Followers
-		d.t.do(func(time.Duration) { followers = d.t.sched.Followers() })
+		d.t.look(func(time.Duration) { followers = d.t.sched.FollowersWithPauses(d.t.yieldLock) })
+		d.t.do(func(time.Duration) {}) // That writes the names of the new followers.
 		lists = followers.Lists()
 		for address, list := range lists {
 			if list.Urgent {

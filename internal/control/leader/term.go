@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"runtime"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -217,11 +217,18 @@ func (t *Term) WatchedFrom() time.Time { return t.watchedFrom }
 // queueLocked adds a write to the next batch. It must be called within [Term.do].
 func (t *Term) queueLocked(w index.Write) { t.next.entries = append(t.next.entries, w) }
 
-// look calls f, which changes nothing, with the lock held.
+// look calls f with the lock held. Whatever f changes waits for the next [Term.do].
 func (t *Term) look(f func(now time.Duration)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f(time.Since(t.start))
+}
+
+// yieldLock lets those go first who wait for the lock, within [Term.look].
+func (t *Term) yieldLock() {
+	t.mu.Unlock()
+	runtime.Gosched()
+	t.mu.Lock()
 }
 
 // do calls f with the lock held, and carries out what the scheduler then wants.

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"time"
 )
@@ -12,7 +14,9 @@ import (
 const (
 	// An actor may share its follower with a sibling until it has been busy for burstTime. A burst is over before another would have caught up.
 	burstTime = 30 * time.Second
-	// One round searches for the followers of at most so many actors that are not hot, as the scheduler waits meanwhile.
+	// A hot sibling, or a worker's own saturation, slows a takeover as much as hotRivals other busy siblings.
+	hotRivals = 3
+	// One round searches for the followers of at most so many actors that are not hot, as each change is a write and a copy.
 	mostSearches = 4096
 	// After each replacement of a slow follower the next waits twice as long, from slowRest on, since the owner may be the slow one.
 	// The actor forgets them once it has had none for slowMemory.
@@ -56,22 +60,25 @@ type dealer struct {
 	// hotShare is how many hot actors each worker would follow if they were spread evenly.
 	hotShare int
 	searches int
+	work     *pacer
 }
 
 // deal names the followers of the busy actors, and adds to changed the hot ones that have a new one.
-func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed map[*actor]bool) {
-	d := dealer{fo: fo, workers: workers, near: near, fleet: shares{}, siblings: shares{}}
+func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed map[*actor]bool, work *pacer) {
+	d := dealer{fo: fo, workers: workers, near: near, fleet: shares{}, siblings: shares{}, work: work}
 	byOwner := map[*node][]*actor{}
 	hot := 0
-	for _, a := range busy {
+	for a := range work.running(busy) {
 		byOwner[a.at.node] = append(byOwner[a.at.node], a)
 		if d.fleet.add(fo.s.nodes[a.Follower], a, 1); a.hot {
 			hot++
 		}
 	}
 	d.hotShare = (hot-1)/max(len(workers), 1) + 1
-	for _, owner := range fo.s.nodeList {
-		actors := byOwner[owner]
+	for _, owner := range slices.Clone(fo.s.nodeList) {
+		work.pauseIfDue()
+		actors := slices.DeleteFunc(byOwner[owner], func(a *actor) bool { return a.at == nil || a.at.node != owner })
+		work.done += 2 * len(actors)
 		// Of two that have the same follower, the one that has been busy for longer keeps it.
 		slices.SortFunc(actors, func(a, b *actor) int {
 			return cmp.Or(cmp.Compare(b.failover.settlesAt, a.failover.settlesAt), cmp.Compare(a.ID, b.ID))
@@ -115,6 +122,7 @@ func (d *dealer) name(a *actor) bool {
 func (d *dealer) search(a *actor, f *followed, excess func(*node) int) {
 	if d.searches++; a.hot || d.searches <= mostSearches {
 		f.named = cmp.Or(f.choose(d.workers, excess).node, f.named)
+		d.work.done += len(d.workers) / 8
 	}
 }
 
@@ -125,7 +133,7 @@ func (d *dealer) count(n *node, a *actor, by int) {
 
 // excess returns how badly a worker would suit an actor, which is not counted meanwhile. Each cause outweighs all that follow it.
 func (d *dealer) excess(a *actor, present *node) func(*node) int {
-	const weight = 1 << 10
+	const weight, grades = 1 << 10, 8
 	slots, settled := a.slots(), d.fo.s.now >= a.failover.settlesAt
 	return func(n *node) int {
 		unfit := 0
@@ -133,18 +141,39 @@ func (d *dealer) excess(a *actor, present *node) func(*node) int {
 			unfit = weight * weight * weight
 		}
 		var siblings share
+		rivals, load := 0, 0
 		if settled || n != present {
-			siblings = d.siblings[n]
+			if siblings = d.siblings[n]; n.saturated(n == present) {
+				rivals = hotRivals
+			}
+		}
+		if n != present { // The load only chooses among new followers, since a change costs a whole copy.
+			load = min(int(grades*d.load(n)), grades-1)
 		}
 		if !a.hot {
-			return unfit + siblings.busy
+			return unfit + (rivals+siblings.busy+(hotRivals-1)*siblings.hot)*grades + load
 		}
 		beyond := d.fleet[n].hot - d.hotShare
 		if n != present { // One that has the actor already keeps one more than its share.
 			beyond++
 		}
-		return unfit + (siblings.hot*weight+max(beyond, 0))*weight
+		return unfit + (siblings.hot*weight+max(beyond, 0))*weight + rivals*grades + load
 	}
+}
+
+// saturated reports whether a worker's own actors have of late left few processors for a takeover. The present follower has more slack.
+func (n *node) saturated(present bool) bool {
+	limit := 0.7
+	if present {
+		limit = 0.85
+	}
+	return n.usualCPU > limit*float64(max(n.CPUs, 1))
+}
+
+// load returns the larger of the shares of a worker's processors and disk that are taken, with its busy copies.
+func (d *dealer) load(n *node) float64 {
+	copies := d.fleet[n]
+	return max(n.usualCPU/float64(max(n.CPUs, 1)), float64(n.Disk-n.DiskFree+copies.memory+copies.disk)/float64(cmp.Or(n.Disk, math.MaxInt64)))
 }
 
 // fits reports whether a worker has the memory to run an actor with those of its siblings that it follows, and the disk for that
@@ -176,9 +205,9 @@ func (fo *failovers) noteSlow(a *actor, address string) {
 }
 
 // replaceSlow ranks down the followers that their owners complain of, and returns those owners' actors.
-func (fo *failovers) replaceSlow(all []*actor) map[*actor]bool {
+func (fo *failovers) replaceSlow(all iter.Seq[*actor]) map[*actor]bool {
 	changed := map[*actor]bool{}
-	for _, a := range all {
+	for a := range all {
 		slow := &a.failover.slow
 		since := fo.s.now - slow.replacedAt
 		if slow.reported == "" && since > slowMemory {

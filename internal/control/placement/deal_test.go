@@ -171,6 +171,102 @@ func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
 	}
 }
 
+// mostFollowed returns the most actors of an owner that one worker follows.
+func mostFollowed(owner *FollowList) (most int) {
+	counts := map[string]int{}
+	for _, follower := range owner.Followers {
+		counts[follower]++
+		most = max(most, counts[follower])
+	}
+	return most
+}
+
+func TestTheLastWorkerOfAZoneThatHasNotLaggedDoesNotFollowAll(t *testing.T) {
+	f := newFollowFleet(18, Config{NearFollowers: true})
+	for range 15 {
+		f.runOn("w0").busy = true
+	}
+	for _, name := range []string{"w3", "w6", "w9", "w12"} {
+		f.nodes[name].slowUntil = f.now + doubt
+	}
+	f.round(time.Second)
+	if most := mostFollowed(f.round(burstTime)["w0"]); most != 3 {
+		t.Errorf("one of five workers follows %d of 15", most)
+	}
+}
+
+func TestAWorkerThatReturnsEmptyGetsItsShareOfADeath(t *testing.T) {
+	f := newFollowFleet(6, Config{})
+	var all []*actor
+	for range 15 {
+		all = append(all, f.runOn("w0"))
+	}
+	for _, n := range f.nodeList {
+		if n.CPUs = 8; n.Name != "w5" {
+			n.cpu, n.memory = 4, n.Memory/2
+		}
+	}
+	for _, a := range all {
+		a.Spec.Interval, a.Spec.Sooner = spec.Never, false // So it has no follower.
+		need := a.need()
+		f.failovers.prefer(&need, a, a.at.node)
+		to, err := f.place(need)
+		if err != nil {
+			t.Fatal(err)
+		}
+		to.incoming++
+	}
+	if got := f.nodes["w5"].incoming; got <= 3 || got > 7 {
+		t.Errorf("the empty one of five workers gets %d of 15", got)
+	}
+}
+
+func TestABusyActorLeavesASaturatedFollowerForTheLeastLoaded(t *testing.T) {
+	f := newFollowFleet(12, Config{NearFollowers: true})
+	a := f.runOn("w0")
+	a.busy, a.Follower = true, "w3"
+	for _, n := range f.nodeList {
+		n.CPUs, n.Disk, n.DiskFree = 10, 1<<40, 1<<40
+	}
+	f.round(time.Second)
+	for _, step := range []struct {
+		w3, w6 float64
+		w9Free int64
+		want   string
+	}{{8, 0, 1 << 40, "w3"}, {9, 5, 1 << 40, "w9"}, {9, 0, 1 << 39, "w6"}} {
+		a.Follower, f.nodes["w3"].usualCPU, f.nodes["w6"].usualCPU, f.nodes["w9"].DiskFree = "w3", step.w3, step.w6, step.w9Free
+		if got := f.round(burstTime)["w0"].Followers[a.ID]; got != step.want {
+			t.Errorf("with %+v, it is followed by %s", step, got)
+		}
+	}
+}
+
+func TestActorsMayMoveAndStopDuringARoundOfFollowers(t *testing.T) {
+	f := newFollowFleet(6, Config{})
+	var all []*actor
+	for i := range 6000 {
+		all = append(all, f.runOn(fmt.Sprint("w", i%6)))
+		all[i].busy = i%2 == 0
+	}
+	pauses := 0
+	lists := f.FollowersWithPauses(func() {
+		f.locate(all[pauses], nil)
+		for i, a := range all[100:] {
+			f.locate(a, f.nodes[fmt.Sprint("w", (i+pauses)%6)].current)
+		}
+		pauses++
+	}).Lists()
+	followed := map[string]int{}
+	for _, list := range lists {
+		for _, id := range list.IDs {
+			followed[id]++
+		}
+	}
+	if missed := slices.IndexFunc(all[pauses:], func(a *actor) bool { return followed[a.ID] != 1 }); missed >= 0 || pauses < 4 {
+		t.Errorf("after %d pauses, actor %d lacks exactly one follower", pauses, missed)
+	}
+}
+
 func TestABusyActorFailsOverToItsFollowerHoweverLoadedThatIs(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		f := newFollowFleet(3, Config{})
@@ -257,9 +353,9 @@ func TestOnABilledStoreTheLastHolderCountsJustAfterACommit(t *testing.T) {
 	}
 }
 
-// BenchmarkARoundOfFollowers has the planned fleet on a cloud's S3. It reports for how long the scheduler is held, and how long the rest takes.
+// BenchmarkARoundOfFollowers has the planned fleet on a cloud's S3. It reports for how long the scheduler is held, in all and at a stretch, and how long the rest takes.
 func BenchmarkARoundOfFollowers(b *testing.B) {
-	const workers, actors = 2000, 150000
+	const workers, actors = 2000, 450000
 	f := newFollowFleet(workers, Config{NearFollowers: true, BilledStore: true})
 	for i := range actors {
 		a, pace := f.runOn(fmt.Sprint("w", i%workers)), f.random.IntN(100)
@@ -276,10 +372,11 @@ func BenchmarkARoundOfFollowers(b *testing.B) {
 		longest, last = max(longest, time.Since(began)), len(f.Ready(f.now).Writes)
 		writes += last
 	}
-	var held, rest time.Duration
+	var held, stretch, rest time.Duration
 	for b.Loop() {
 		began := time.Now()
-		followers := f.Followers()
+		resumed := began
+		followers := f.FollowersWithPauses(func() { stretch, resumed = max(stretch, time.Since(resumed)), time.Now() })
 		held = time.Since(began)
 		followers.Lists()
 		rest = time.Since(began) - held
@@ -288,5 +385,6 @@ func BenchmarkARoundOfFollowers(b *testing.B) {
 	b.ReportMetric(float64(writes), "first-writes")
 	b.ReportMetric(longest.Seconds(), "first-held-s")
 	b.ReportMetric(held.Seconds(), "held-s")
+	b.ReportMetric(stretch.Seconds(), "stretch-s")
 	b.ReportMetric(rest.Seconds(), "rest-s")
 }

@@ -72,7 +72,12 @@ func (fo *failovers) ran(a *actor, t *tenure) {
 func (f *failover) hasStandby() bool { return f.standby != nil && !f.standby.failed() }
 
 // Followers visits every actor and names the followers of the busy ones. It leaves the rest of the work to [Followers.Lists].
-func (s *Scheduler) Followers() Followers { return s.failovers.followers() }
+func (s *Scheduler) Followers() Followers { return s.FollowersWithPauses(func() {}) }
+
+// FollowersWithPauses is Followers for a fleet in which that takes long. Pause may let others use the scheduler, but not for another round.
+func (s *Scheduler) FollowersWithPauses(pause func()) Followers {
+	return s.failovers.followers(&pacer{pause: pause})
+}
 
 // FollowerLost reports whether an actor that is ahead of the store needs another follower than the last call of [Scheduler.Followers] gave it.
 func (s *Scheduler) FollowerLost() bool { return s.failovers.followerLost() }

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -59,7 +61,7 @@ func (fo *failovers) candidate(n *node) candidate {
 	if n == nil {
 		return candidate{}
 	}
-	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone, n.Version, fo.s.now < n.slowUntil}
+	return candidate{xxhash.Sum64String(n.Name), n, n.Address, n.Processor, n.Zone, n.Version, fo.s.slow(n)}
 }
 
 // like reports whether two workers take each other's cuts.
@@ -173,6 +175,7 @@ func (s *Scheduler) Follower(now time.Duration, id string) string {
 
 // prefer has an actor that has lost the worker from go to its follower. A busy one goes there at any load, since it cannot work before all its memory is in.
 func (fo *failovers) prefer(need *need, a *actor, from *node) {
+	need.scatters = true
 	if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot || a.busy {
 		need.warmth = hotWarmth
 	}
@@ -199,10 +202,37 @@ func (fo *failovers) followerLost() bool {
 	return fo.hotIsSlow
 }
 
-func (fo *failovers) followers() Followers {
-	var all, busy []*actor
-	for _, a := range fo.s.actors {
-		if a.at == nil || !a.wantsFollower() {
+// A pacer interrupts a round of followers every few milliseconds. Anything may have changed after that.
+type pacer struct {
+	pause func()
+	// done is the work since the last pause, in visits to an actor.
+	done int
+}
+
+func (p *pacer) pauseIfDue() {
+	if p.done >= 4096 {
+		p.done = 0
+		p.pause()
+	}
+}
+
+// running yields those of the actors that run when their turn comes.
+func (p *pacer) running(actors []*actor) iter.Seq[*actor] {
+	return func(yield func(*actor) bool) {
+		for _, a := range actors {
+			p.done++
+			if p.pauseIfDue(); a.at != nil && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+func (fo *failovers) followers(work *pacer) Followers {
+	known := slices.AppendSeq(make([]*actor, 0, len(fo.s.actors)), maps.Values(fo.s.actors))
+	all, busy := known[:0], make([]*actor, 0, len(known))
+	for a := range work.running(known) {
+		if !a.wantsFollower() {
 			continue
 		}
 		all = append(all, a)
@@ -210,13 +240,13 @@ func (fo *failovers) followers() Followers {
 			busy = append(busy, a)
 		}
 	}
-	f := Followers{fo.candidates(), make([]followed, len(all))}
+	f := Followers{fo.candidates(), make([]followed, 0, len(all))}
 	fo.fed, fo.hotIsSlow = map[*node]bool{}, false
 	// Where all are in one zone, the ranks' order is the same either way, and searches end sooner if the ideal is found.
 	near := fo.near || !slices.ContainsFunc(f.workers, func(w candidate) bool { return w.zone != f.workers[0].zone })
-	changed := fo.replaceSlow(all)
-	fo.deal(busy, f.workers, near, changed)
-	for i, a := range all {
+	changed := fo.replaceSlow(work.running(all))
+	fo.deal(busy, f.workers, near, changed, work)
+	for a := range work.running(all) {
 		entry := fo.followed(a, a.at.node)
 		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles
 		if n := entry.named; a.hot && n != nil && n.mayFollow() {
@@ -228,7 +258,7 @@ func (fo *failovers) followers() Followers {
 				fo.fed[n] = true
 			}
 		}
-		f.actors[i] = entry
+		f.actors = append(f.actors, entry)
 	}
 	return f
 }

@@ -48,6 +48,8 @@ type node struct {
 	cpu                    float64
 	hot, incomingHot       int
 	incoming, outgoing     int
+	// usualCPU is the average of cpu over about burstTime.
+	usualCPU float64
 	// slots counts the actors that may have each slot, of those that run here or are on their way.
 	slots map[int]int
 	// left holds the actors that a drain took from it and that do not run yet.
@@ -253,6 +255,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	if n.current != t {
 		n.shunUntil = 0
 	}
+	n.usualCPU += (n.cpu - n.usualCPU) * min(1, float64(now-t.heard)/float64(burstTime))
 	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
 	if r.Restarting {
 		n.graceEnds = max(n.graceEnds, now)

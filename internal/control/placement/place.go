@@ -56,6 +56,8 @@ type need struct {
 	outsize bool
 	// published says that gateways must reach it.
 	published bool
+	// scatters says that it is one of many that are restored at once.
+	scatters bool
 	// not is the worker that it is leaving.
 	not *node
 	// warm is the worker on which it was suspended, or its follower. That may have its data.
@@ -136,7 +138,10 @@ func (n *node) capacity() int64 { return n.Memory - n.Memory/50 }
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
-	if s.now < max(n.shunUntil, n.slowUntil) || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
+	if need.scatters && n != need.warm { // Each restore takes about two processors. Otherwise an empty worker would get all that pass their followers over.
+		cost += 2 * float64(n.incoming) / float64(max(n.CPUs, 1))
+	}
+	if s.now < n.shunUntil || s.slow(n) || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
 	if need.not != nil && n.busy() {
@@ -159,6 +164,11 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	}
 	// The longer ago it failed there, the sooner it may try again.
 	return cost + 1000*float64(slices.Index(need.avoid, n)+1)
+}
+
+// slow reports whether a worker is passed over for having lagged. Where many of a zone have, the rest would get all their actors, and lag too.
+func (s *Scheduler) slow(n *node) bool {
+	return s.now < n.slowUntil && !s.survey().sluggish[n.Zone]
 }
 
 // placeAnywhere is like place, but has no preference among the processors that fit.

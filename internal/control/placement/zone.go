@@ -34,17 +34,19 @@ type survey struct {
 	heard, saving int
 	// failing names the zone that has raised an alarm, and lost the one that counts as lost. Either may be empty.
 	failing, lost string
+	// sluggish has the zones in which over a third of the workers, and three or more, have lagged.
+	sluggish map[string]bool
 	// followers is filled when it is first needed.
 	followers []candidate
 }
 
-type attendance struct{ all, heard, missed, gone int }
+type attendance struct{ all, heard, missed, gone, slow int }
 
 func (s *Scheduler) survey() *survey {
 	if s.now < s.fleet.until {
 		return &s.fleet
 	}
-	s.fleet = survey{until: s.now + surveyLife}
+	s.fleet = survey{until: s.now + surveyLife, sluggish: map[string]bool{}}
 	var total attendance
 	zones := map[string]*attendance{}
 	for _, n := range s.nodeList {
@@ -65,6 +67,9 @@ func (s *Scheduler) survey() *survey {
 		if zones[n.Zone] == nil {
 			zones[n.Zone] = &attendance{}
 		}
+		if s.now < n.slowUntil {
+			zones[n.Zone].slow++
+		}
 		for _, count := range [...]*attendance{&total, zones[n.Zone]} {
 			if count.all++; heard {
 				count.heard++
@@ -76,6 +81,7 @@ func (s *Scheduler) survey() *survey {
 		}
 	}
 	for name, z := range zones {
+		s.fleet.sluggish[name] = z.slow >= 3 && 3*z.slow > z.all
 		others, heard := total.all-z.all, total.heard-z.heard
 		if 10*heard < 9*others || 2*others < z.all || z.all <= s.share() {
 			continue
