@@ -53,3 +53,7 @@ Creations and listings are still all the leader's work, and take its four cores 
 - A new leader could call a worker drained while that was restoring an actor which the last leader had sent. It now finds every actor first.
 - A drain failed with `canceled` if the leader was stopped meanwhile, and clients do not repeat that code.
 - Drained workers that were switched off used up the limit on failovers: 59 of 130 took over a minute to be given up. They are now exempt.
+
+## 450,000 actors
+
+Do the leader and a gateway hold 225 actors with followers on each of 2,000 workers, through a drain of 60 and a lost zone? One machine cannot tell, as the emulators and the store starve the leader at a third of that. The smallest cluster has about 34 machines of 8 cores.

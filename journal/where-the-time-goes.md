@@ -9,6 +9,7 @@ When a busy fleet's worker dies, half of its actors lose under 2.8 s, which is w
 | Why do bursting agents lose 21 to 45 s, and age their neighbours' cuts? | It needs 32 quiet cores, and every node's logs. | One machine of 32 cores |
 | Did de328d9d cost a hot actor a second? Which way to store a takeover's cut is best? | The differences need many deaths on quiet cores. | Eight machines of 8 cores |
 | Where does a death's time go when the dead worker's actors scatter over busy workers? | On one machine links cost nothing, and successors share cores and a disk. | Two reference workers' actors on 18 workers, and a store that holds them |
+| Do the quicker cuts and takeovers reach 5 s on both kinds of store, and what is next? | The same | The same, after a rehearsal of the scripts on nine small machines |
 
 They took 294 core-hours. About a quarter of that was clusters that stood idle after their runs.
 

@@ -46,6 +46,12 @@ func printAccount(w io.Writer, dir string) (err error) {
 	if a.failovers, err = readLines[bench.Failover](filepath.Join(dir, "failovers")); err != nil {
 		return err
 	}
+	a.failovers = slices.DeleteFunc(a.failovers, func(f bench.Failover) bool {
+		if f.Error != "" {
+			fmt.Fprintf(w, "%s has no figures for the death at %s: %s\n\n", f.Agent, f.Died.Format(time.TimeOnly), f.Error)
+		}
+		return f.Error != ""
+	})
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.samples")) // The pattern is valid.
 	for _, path := range paths {
 		all, err := readLines[reading](path)

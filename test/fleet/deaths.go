@@ -13,6 +13,7 @@ import (
 
 var (
 	deathCount = pflag.Int("deaths", 1, "deaths: how many of the workers die")
+	drainCount = pflag.Int("drained", 0, "deaths: how many of the workers are drained at once after that")
 	bursting   = pflag.Int("bursting", 0, "deaths: bursting agents of 1 GiB, besides --actors")
 	hotFiles   = pflag.Int("hot-files", 5120, "deaths: `MiB` of files for each hot agent")
 )
@@ -20,7 +21,7 @@ var (
 func deaths(ctx context.Context, f bench.Fleet, first string, workers []string) ([]bench.Figure, error) {
 	at, err := strconv.ParseInt(first, 10, 64)
 	languages := named(*spoken)
-	if err != nil || len(languages) == 0 || *deathCount < 1 || *deathCount > len(workers) {
+	if err != nil || len(languages) == 0 || *deathCount < 1 || *deathCount > len(workers) || *drainCount < 0 || *drainCount >= len(workers) {
 		return nil, errUsage
 	}
 	group, err := bench.Scattered(languages, *actors, *files, *hotFiles)
@@ -36,5 +37,5 @@ func deaths(ctx context.Context, f bench.Fleet, first string, workers []string) 
 	for i := range schedule {
 		schedule[i] = bench.Death{Worker: workers[i], At: time.Unix(at, 0).Add(time.Duration(i) * *period)}
 	}
-	return f.Deaths(ctx, group.WithBursts(*bursting, 1024), workers, schedule, out)
+	return f.Deaths(ctx, group.WithBursts(*bursting, 1024), workers, schedule, workers[:*drainCount], out)
 }

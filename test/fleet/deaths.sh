@@ -8,9 +8,10 @@
 # on all at once, as root. START is the present Unix time, the same for all, whose clocks must agree. LINK and DISK name the
 # machine's devices, such as eth0 and vda. Then gather every machine's RESULTS in one directory, for "fleet account".
 #
-# A worker dies by dropping all that it sends on Stet's ports. It returns 25 s later, when its actors have gone.
+# A worker dies by dropping all that it sends on Stet's ports. It returns 10 s later, when its actors have gone.
+# After the last death, some workers are drained. The other machines may be stopped once the controller's script has ended.
 set -euo pipefail
-: "${ACTORS:=144}" "${BURSTING:=6}" "${HOT_FILES:=5120}" "${DEATHS:=12}" "${PERIOD:=35}" "${WARM_UP:=130}" "${AS_S3:=false}"
+: "${ACTORS:=144}" "${BURSTING:=8}" "${HOT_FILES:=5120}" "${DEATHS:=18}" "${PERIOD:=25}" "${DRAINED:=3}" "${WARM_UP:=130}" "${AS_S3:=false}"
 verb=$1 dir=$(realpath "$2")
 unset STET_CONFIG STET_API_KEY STET_API_URL STET_CA
 export STET_DIR=$dir/cluster
@@ -26,7 +27,7 @@ if [[ $verb == plan ]]; then
 fi
 
 host=$3 first=$(($4 + WARM_UP)) results=$5
-end=$((first + DEATHS * PERIOD + 100))
+end=$((first + DEATHS * PERIOD + 300))
 read -r _ role number < <(awk -v host="$host" '$1 == host' "$dir/machines")
 mapfile -t workers < <(awk '$2 == "worker" { print "worker-" $3 }' "$dir/machines")
 data=$(mktemp -d /var/tmp/stet-deaths-XXXXXX)
@@ -58,7 +59,7 @@ worker)
   if ((number <= DEATHS)); then
     sleep_until $((first + (number - 1) * PERIOD))
     silence add
-    sleep 25
+    sleep 10
     silence del
   fi
   ;;
@@ -70,7 +71,7 @@ controller)
     sleep 1
   done
   SSL_CERT_FILE=$STET_DIR/ca.pem "$dir/fleet" --admin "$STET_DIR/admin.yaml" --languages c,node,python --actors "$ACTORS" --bursting "$BURSTING" --files 200 --hot-files "$HOT_FILES" \
-    --deaths "$DEATHS" --period "${PERIOD}s" --record "$results/failovers" deaths "$first" "${workers[@]}" >"$results/figures" 2>"$results/fleet.out"
+    --deaths "$DEATHS" --drained "$DRAINED" --period "${PERIOD}s" --record "$results/failovers" deaths "$first" "${workers[@]}" >"$results/figures" 2>"$results/fleet.out"
   ;;
 esac
 [[ $role == controller ]] || sleep_until "$end"

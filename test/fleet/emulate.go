@@ -68,7 +68,7 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches).WithKeys(keyring.NewCluster(cluster.Keys...))
 		auditor := snapshot.NewRepo(request.MarkFailures(store)).WithKeys(keyring.NewCluster(cluster.Keys...))
 		group.Go(func() error {
-			return worker.RunOn(ctx, settings, hollowHost{repo, auditor, scheduler, tally, blank, new(time.Duration)}, store)
+			return worker.RunOn(ctx, settings, hollowHost{repo, auditor, scheduler, tally, blank, new(time.Duration), newFollowing()}, store)
 		})
 	}
 	return group.Wait()
@@ -119,10 +119,10 @@ type hollowHost struct {
 	// blank is the logs and events of them all.
 	blank    *outlog.Log
 	deadline *time.Duration
+	*following
 }
 
 func (hollowHost) Recover(context.Context) ([]worker.Instance, error) { return nil, nil }
-func (hollowHost) Follow([]string)                                    {}
 func (hollowHost) AddPack(string, string, []byte) error               { return nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
 func (hollowHost) Disk() (size, spare int64)                          { return 0, 0 }

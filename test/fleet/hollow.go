@@ -118,7 +118,9 @@ func (in *hollow) Commands() *command.Set {
 func (in *hollow) Status() actor.Status {
 	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20, CutAt: time.Now()}
 	if writer := in.writer.Load(); writer != nil {
-		s.Generation = writer.Head().Generation
+		head := writer.Head()
+		s.Generation = head.Generation
+		in.host.pretend(in, &s, head.Latest().CutAt)
 	}
 	return s
 }

@@ -93,6 +93,7 @@ var (
 	files     = pflag.Int("files", 4, "`MiB` of files for each agent, but for those of the reference worker that can be hot")
 	workers   = pflag.Int("workers", 100, "emulate, scale: how many")
 	cores     = pflag.Int("cores", 4, "scale: the processors that each controller may use")
+	asS3      = pflag.Bool("as-s3", false, "scale: have the store pass for a cloud's S3")
 	port      = pflag.Int("port", 8000, "emulate: the first worker's port")
 	zoneName  = pflag.String("zone", "", "emulate: the workers' zone")
 	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")

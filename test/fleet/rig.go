@@ -57,7 +57,7 @@ func (r *rig) startNode(role pki.Role, n int) error {
 	cmd := exec.Command(r.stet, string(role), "-o=json", "--config", config.BundlePath(r.dir, name),
 		fmt.Sprintf("--listen=%s:%d", r.host(role, n), ports[0]), fmt.Sprintf("--peer-listen=%s:%d", r.host(role, n), ports[1]))
 	if role != pki.Gateway {
-		cmd.Args = append(cmd.Args, "--dir", filepath.Join(r.dir, name))
+		cmd.Args = append(cmd.Args, "--dir", filepath.Join(r.dir, name), fmt.Sprint("--as-s3=", *asS3))
 	}
 	if role == pki.Store {
 		cmd.Args = append(cmd.Args, fmt.Sprint("--zone=zone-", n))

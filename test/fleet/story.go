@@ -64,7 +64,7 @@ func (s *story) note(line []byte) {
 		}
 	case "leading":
 		event = "new leaders"
-	case "start", "prepare", "drop":
+	case "start", "prepare", "drop", "salvage":
 		if event = e.Msg + "s answered"; e.Error != "" || e.Stale {
 			event = e.Msg + "s failed"
 		}
@@ -72,7 +72,7 @@ func (s *story) note(line []byte) {
 			s.started = e.Time
 		}
 	case recoveryMessage:
-		s.lost[e.Pace], event = append(s.lost[e.Pace], e.Lost), "actors ran"
+		s.lost[e.Pace], event = append(s.lost[e.Pace], e.Lost), e.Pace+" ran"
 	case checkMessage:
 		s.checked, s.wrong = s.checked+e.Heads, s.wrong+e.Wrong
 	case lateRenewal:

@@ -20,8 +20,8 @@ type Death struct {
 }
 
 // Deaths deals a group out to the workers, and measures the deaths. The dead workers' agents stay where they scatter to.
-// Each [Failover] is written to record.
-func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []Death, record io.Writer) ([]Figure, error) {
+// Each [Failover] is written to record. Last, it drains some workers at once and measures the blackouts.
+func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []Death, drained []string, record io.Writer) ([]Figure, error) {
 	t := &trial{Bench: &Bench{Client: f.Client, Record: record}, tally: new(tally), startsAtOnce: 4 * len(workers)}
 	began := time.Now()
 	if err := t.start(ctx, g, 0, workers...); err != nil {
@@ -45,8 +45,33 @@ func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []D
 			return errors.Join(failures...)
 		})
 	})(ctx)
+	if len(drained) > 0 {
+		err = errors.Join(err, t.drainAll(ctx, drained))
+	}
+	slog.Info("checking every agent")
 	err = errors.Join(err, each(t.agents, 4*len(workers), func(a *Agent) error { return a.Check(ctx) }))
 	return t.figures(g.Name), errors.Join(err, t.remove(ctx))
+}
+
+// on returns the trial of the agents that some workers have now.
+func (t *trial) on(ctx context.Context, workers ...string) (*trial, error) {
+	actors, err := t.actors(ctx)
+	agents := slices.DeleteFunc(slices.Clone(t.agents), func(a *Agent) bool { return !slices.Contains(workers, actors[a.Name].GetNode()) })
+	return &trial{Bench: t.Bench, tally: t.tally, subject: workers[0], agents: agents}, err
+}
+
+func (t *trial) drainAll(ctx context.Context, workers []string) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	leaving, err := t.on(ctx, workers...)
+	if err == nil {
+		slog.Info("drain", "workers", workers, "agents", len(leaving.agents))
+		err = leaving.blackouts(ctx, "drain", func(ctx context.Context) error { return t.Client.Drain(ctx, workers, nil) })
+	}
+	if err != nil {
+		return fmt.Errorf("drain: %w", err)
+	}
+	return nil
 }
 
 // outlive measures one death, for the agents that its worker has by then.
@@ -54,12 +79,10 @@ func (t *trial) outlive(ctx context.Context, d Death) error {
 	if err := timers.Sleep(ctx, time.Until(d.At)-prelude); err != nil {
 		return err
 	}
-	actors, err := t.actors(ctx)
+	doomed, err := t.on(ctx, d.Worker)
 	if err != nil {
 		return err
 	}
-	doomed := &trial{Bench: t.Bench, tally: t.tally, subject: d.Worker}
-	doomed.agents = slices.DeleteFunc(slices.Clone(t.agents), func(a *Agent) bool { return actors[a.Name].GetNode() != d.Worker })
 	slog.Info("host death", "worker", d.Worker, "agents", len(doomed.agents))
 	if err := doomed.measureDeath(ctx, d.At, nil); err != nil {
 		return fmt.Errorf("death of %s: %w", d.Worker, err)

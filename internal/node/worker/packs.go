@@ -17,19 +17,38 @@ func (w *worker) actors() *actor.Host {
 	return nil
 }
 
+// A Pretender is a stand-in for a [Host] that reports cuts as if it sent them to followers and held those of others.
+type Pretender interface {
+	// SetFollowers takes the addresses of its actors' followers, by actor.
+	SetFollowers(addresses map[string]string)
+	holder
+}
+
+// A holder is what reports need of a worker's copies of others' actors.
+type holder interface {
+	Held() map[string]uint64
+	NewlyHeld() <-chan struct{}
+}
+
 // watchHeld makes a new report as soon as the worker has its first cut of an instance, whose owner may not live to tell of that.
 // Reports do not ask the copies themselves, whose locks can wait for the disk.
 func (w *worker) watchHeld() error {
-	for host := w.actors(); host != nil; {
+	var copies holder
+	if host := w.actors(); host != nil {
+		copies = host.Replicas()
+	} else if p, ok := w.host.(Pretender); ok {
+		copies = p
+	}
+	for copies != nil {
 		news := false
 		select {
-		case <-host.Replicas().NewlyHeld():
+		case <-copies.NewlyHeld():
 			news = true
 		case <-time.After(timers.UntilBeat(time.Second)):
 		case <-w.ctx.Done():
 			return nil
 		}
-		held := host.Replicas().Held()
+		held := copies.Held()
 		w.mu.Lock()
 		w.held = held
 		w.mu.Unlock()
@@ -48,6 +67,8 @@ func (l *lives) setFollowers(addresses map[string]string) {
 	}
 	if host := l.worker.actors(); host != nil {
 		host.SetFollowers(followers)
+	} else if p, ok := l.worker.host.(Pretender); ok {
+		p.SetFollowers(addresses)
 	}
 }
 
