@@ -32,12 +32,17 @@ type pair struct {
 var successor = heads.Owner{Node: "n2", Lease: "l2"}
 
 func newPair(t testing.TB) *pair {
+	p := newUnsavedPair(t)
+	p.save(t)
+	return p
+}
+
+func newUnsavedPair(t testing.TB) *pair {
 	p := &pair{t: t, spoolDir: filepath.Join(t.TempDir(), "spool"), cacheDir: t.TempDir()}
 	p.store, p.all, p.instance = newActor(t)
 	p.follower = p.all.NewCache("a", p.cacheDir)
 	must(t, p.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
 	p.write("m", 0, 512, 2)
-	p.save(t)
 	return p
 }
 
@@ -614,6 +619,30 @@ func TestAnInstanceThatHasNotCommittedYetHasItsCutAdopted(t *testing.T) {
 	p.deliver(p.spoolCut())
 	p.takeOver()
 	headHolds(t, p.all, "a", p.now)
+}
+
+func TestAnActorWithoutAGenerationHasAStream(t *testing.T) {
+	for name, end := range map[string]func(*pair){
+		"a takeover": func(p *pair) { p.takeOver() },
+		"a commit":   func(p *pair) { p.save(t) },
+		"a takeover after the first commit": func(p *pair) {
+			p.commitUnderTheCut()
+			p.takeOver()
+		},
+		"a restart and a commit": func(p *pair) {
+			must(t, p.reopen())
+			p.save(t)
+		},
+	} {
+		p := newUnsavedPair(t)
+		if !p.MaySpool() {
+			t.Fatalf("before %s it may not spool", name)
+		}
+		p.deliver(p.spoolCut())
+		p.streamOne()
+		end(p)
+		headHolds(t, p.all, "a", p.now)
+	}
 }
 
 func TestAWriterResumesAfterTwoWorkersHaveEachLeftASwapUnbooked(t *testing.T) {

@@ -132,7 +132,7 @@ func (w *Writer) takeUpSpool(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrSpoolLost, err)
 	case err != nil:
 		return err
-	case w.base.manifest.Generation == 0 || !ordered && g.manifest.Generation != w.head.NextGeneration():
+	case !w.foundedLocked() || !ordered && g.manifest.Generation != w.head.NextGeneration():
 		return ErrSpoolLost
 	}
 	w.tip = &tip{baseline: g, changed: note.Changed, ages: map[string]int64{}}

@@ -306,3 +306,20 @@ func TestOneOfFiveHotActorsLeavesItsWorker(t *testing.T) {
 	})
 	c.expectNoLoss()
 }
+
+// Its follower keeps it young, so it stays where it is.
+func TestAFollowedActorWhoseCommitsStarveLosesOnlyWhatItsFollowerLacks(t *testing.T) {
+	c := startCriers(t, "--workers", "2", "--bandwidth", "1000")
+	name := c.add("worker-1", 256)
+	c.await(func(_ string, last cry) bool { return last.turn > 40 })
+	c.Checkpoint(name)
+	c.Await(name, func(now localtest.Actor) bool { return now.CheckpointAgeMS > 8000 })
+	held, _ := c.heard()
+	before := awaitFollower(c.Cluster, name)
+	c.Run("fault", "wipe", "worker-1")
+	c.awaitReplacements()
+	_, rewound := c.heard()
+	if turn, back := rewound[name]; before.Epoch != 1 || back && turn < held[name].turn {
+		t.Errorf("its follower had turn %d of %+v, and it has gone back to %d", held[name].turn, before, turn)
+	}
+}

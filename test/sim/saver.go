@@ -220,9 +220,7 @@ func (sv *saver) Backlog() (snapshot.Stats, bool) {
 	return snapshot.Stats{StoredBytes: sv.in.spool.backlog}, sv.in.spool.tip != nil
 }
 
-func (sv *saver) MaySpool() bool {
-	return sv.in.follower != nil && sv.head.Generation > 0
-}
+func (sv *saver) MaySpool() bool { return sv.in.follower != nil }
 
 func (sv *saver) Deserted() bool       { return sv.in.follower == nil && sv.in.cutHolder != "" }
 func (*saver) Charged() int64          { return 0 }

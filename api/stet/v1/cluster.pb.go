@@ -921,7 +921,9 @@ type StartRequest struct {
 	// The actor's keys, if it is encrypted.
 	Keys []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
 	// As in RenewResponse.
-	Storm         bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
+	Storm bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
+	// The address of the actor's follower, if it has one. The next FollowRequest that names the actor can be minutes away.
+	Follower      string `protobuf:"bytes,160,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,13 @@ func (x *StartRequest) GetStorm() bool {
 		return x.Storm
 	}
 	return false
+}
+
+func (x *StartRequest) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
 }
 
 type PrepareRequest struct {
@@ -3395,7 +3404,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xd1\x02\n" +
+	"\x16ResetForwardedResponse\"\xee\x02\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -3410,7 +3419,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12\x19\n" +
 	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\x12\x13\n" +
 	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
-	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\"\xb6\x01\n" +
+	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\x12\x1b\n" +
+	"\bfollower\x18\xa0\x01 \x01(\tR\bfollower\"\xb6\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

@@ -74,6 +74,8 @@ type Command struct {
 	HeadToken, ToAddress string
 	RollbackID           uint64
 	Restart              *spec.Restart
+	// Follower is the address that a Start's worker sends the actor's cuts to until it is told another, or "".
+	Follower string
 	// Tenant is the actor's, if the command brings that to a worker.
 	Tenant string
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
@@ -141,6 +143,9 @@ type Result struct {
 
 // send makes c the actor's command.
 func (s *Scheduler) send(a *actor, c Command) {
+	if c.Kind == Start && !s.Storm() {
+		c.Follower = s.failovers.firstFollower(a, c.worker.node)
+	}
 	a.command = new(s.post(a, c))
 	a.head = nil
 	s.count(a, 1)

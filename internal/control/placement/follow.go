@@ -162,6 +162,15 @@ func (fo *failovers) follower(a *actor, on *node) *node {
 	return f.choose(fleet.followers, nil).node
 }
 
+// firstFollower returns the address of the follower that an actor will have on a worker, or "" if that one would take no cut.
+func (fo *failovers) firstFollower(a *actor, on *node) string {
+	follower, owner := fo.candidate(fo.follower(a, on)), fo.candidate(on)
+	if !follower.like(&owner) {
+		return ""
+	}
+	return follower.address
+}
+
 // Follower returns the name of a running actor's follower, or "".
 func (s *Scheduler) Follower(now time.Duration, id string) string {
 	s.now = now

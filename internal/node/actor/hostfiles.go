@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
@@ -27,7 +28,7 @@ const hostFileUploads = 8
 
 // putHostFile leaves so many bytes of the store free.
 func (h *Host) putHostFile(ctx context.Context, f fileref.HostFile, leave int64) error {
-	return h.repo.Packs.PutHostFileLeaving(ctx, f.Hash, leave, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
+	return h.repo.Packs.PutHostFileLeaving(sched.WithRank(ctx, sched.Chained), f.Hash, leave, func() (packstore.Content, error) { return h.hostFiles.Open(f) })
 }
 
 // putHostFiles stores the files with those hashes and sizes.

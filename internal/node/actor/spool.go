@@ -38,6 +38,8 @@ type spool struct {
 	needed  atomic.Int64
 	// followed is signalled when the instance is given a follower.
 	followed chan struct{}
+	// unlisted says that its follower is that of [Host.SetFirstFollower], and no list has come since. The host's lock guards it.
+	unlisted bool
 	// inherited says that a new worker's first cuts are spooled, even before the follower is known. That lasts until a commit.
 	inherited atomic.Bool
 	// savingFiles says that the host files of a provisional cut are being stored.
@@ -53,19 +55,38 @@ func (h *Host) SetFollowers(followers map[string]ship.Follower) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for id, in := range h.instances {
-		follower, followed := followers[id]
-		old := in.feed.SetFollower(follower)
-		if old != follower && followed {
-			chans.Signal(in.spool.followed)
-		} else if old != follower {
-			in.tell((*save.Machine).Deserted)
+		follower, listed := followers[id]
+		if listed || !in.spool.unlisted {
+			in.setFollower(follower)
 		}
-		if in.joined.Load() {
-			if old != follower {
-				in.client().Replaced()
-			}
-			in.client().Followed(in.maySpool())
+		in.spool.unlisted = false
+	}
+}
+
+// SetFirstFollower names the follower of an actor that has just started here, unless it has one.
+// That outlasts one call of SetFollowers without the actor, whose list may be older than the instance.
+func (h *Host) SetFirstFollower(id string, follower ship.Follower) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if in := h.instances[id]; in != nil && in.wasHeard() && !in.feed.Followed() {
+		in.spool.unlisted = true
+		in.setFollower(follower)
+	}
+}
+
+// setFollower takes the zero value for none. Precondition: the host's lock is held.
+func (in *saver) setFollower(follower ship.Follower) {
+	old := in.feed.SetFollower(follower)
+	if old != follower && in.feed.Followed() {
+		chans.Signal(in.spool.followed)
+	} else if old != follower {
+		in.tell((*save.Machine).Deserted)
+	}
+	if in.joined.Load() {
+		if old != follower {
+			in.client().Replaced()
 		}
+		in.client().Followed(in.maySpool())
 	}
 }
 

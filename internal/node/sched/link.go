@@ -28,8 +28,11 @@ type ranker func(*Transfer)
 type rankerKey struct{}
 
 // InBackground gives the lowest rank to the transfers made under the result.
-func InBackground(ctx context.Context) context.Context {
-	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) { t.Rank = Background }))
+func InBackground(ctx context.Context) context.Context { return WithRank(ctx, Background) }
+
+// WithRank gives a rank to the transfers made under the result.
+func WithRank(ctx context.Context, rank Rank) context.Context {
+	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) { t.Rank = rank }))
 }
 
 // rank ranks a transfer by its job. One that has none, such as a page that an actor waits for, goes by its size.

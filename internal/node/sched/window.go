@@ -12,6 +12,8 @@ type Rank int
 // The ranks. Small transfers share the window only with one another.
 const (
 	Small Rank = iota
+	// Chained is for the parts of host files. Each waits for the one before, and so would wait in a long queue anew.
+	Chained
 	Large
 	// Followed is for large commits of cuts that a follower has.
 	Followed
@@ -83,7 +85,7 @@ func (w *Window) Next() *Transfer {
 		}
 		t, used := queue[0], w.flying[Small]
 		if t.Rank != Small {
-			used += w.flying[Large] + w.flying[Followed] + w.flying[Background]
+			used += w.flying[Chained] + w.flying[Large] + w.flying[Followed] + w.flying[Background]
 		}
 		if w.flying[rank] == 0 || !ahead && used+t.Size <= int(w.size) {
 			w.waiting[rank], w.flying[rank] = queue[1:], w.flying[rank]+t.Size

@@ -35,6 +35,9 @@ func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]
 	if m.Salvage {
 		kind = life.Salvage
 	}
+	if host := s.worker.actors(); host != nil && m.Follower != "" {
+		defer host.SetFirstFollower(m.Id, s.peers.Follower(m.Follower, m.Id))
+	}
 	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover, Unrun: m.Unrun, Grant: m.Grant})
 }
 
