@@ -21,7 +21,10 @@ type Cache struct {
 	id    string
 	packs *packstore.Cache
 
-	mu sync.Mutex
+	// taking is held while a cut is taken or given up.
+	taking sync.Mutex
+
+	mu sync.Mutex // guards the rest, and is never held during I/O
 	// offer is the newest provisional cut of which it has every pack, or nil.
 	offer *Offer
 	// followed is the manifest of the last generation that Follow has copied, or for a hot actor set out to copy, and ring is as its head had it.
@@ -31,11 +34,14 @@ type Cache struct {
 	told format.Ref
 }
 
-// NewCache returns an empty cache for an actor, in a directory that exists.
-func (r *Repo) NewCache(id, dir string) *Cache {
-	cached := r.WithCache(dir)
-	return &Cache{repo: cached, id: id, packs: cached.Packs.NewCache()}
+// NewCache returns an empty cache for an actor, in a directory that exists. Cuts bounds the packs of its provisional cuts.
+func (r *Repo) NewCache(id, dir string, cuts packstore.Allowance) *Cache {
+	packs := r.Packs.WithCache(dir).NewCache(cuts)
+	return &Cache{repo: r.on(packs.Over(r.Packs)), id: id, packs: packs}
 }
+
+// Packs returns the cache's packs, for those of their methods that any goroutine may call.
+func (s *Cache) Packs() *packstore.Cache { return s.packs }
 
 // Unlimited is a size that every generation fits.
 const Unlimited = math.MaxUint64

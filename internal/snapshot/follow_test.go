@@ -16,7 +16,7 @@ import (
 func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 	store, repo, a := newActor(t)
 	dir := t.TempDir()
-	cache := repo.NewCache("a", dir)
+	cache := repo.NewCache("a", dir, packstore.OnDisk)
 	upTo := func(limit uint64) func(uint64) uint64 { return func(uint64) uint64 { return limit } }
 	for i := range uint64(6) {
 		a.write("m", i%3*100, 3000>>(i%3), 2*i+1)
@@ -48,7 +48,7 @@ func TestAFollowerDropsTheSentPacksOfSupersededGenerations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, repo, a := newActor(t)
 		dir := t.TempDir()
-		cache := repo.NewCache("a", dir)
+		cache := repo.NewCache("a", dir, packstore.OnDisk)
 		for i := range uint64(10) {
 			a.write("m", 0, 200, 2*i+1)
 			cut := a.cut()
@@ -83,7 +83,7 @@ func TestAFollowerWithoutRoomForAGenerationStillDropsSupersededPacks(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		_, repo, a := newActor(t)
 		dir := t.TempDir()
-		cache := repo.NewCache("a", dir)
+		cache := repo.NewCache("a", dir, packstore.OnDisk)
 		for i := range uint64(10) {
 			a.write("m", 0, 200, 2*i+1)
 			cut := a.cut()

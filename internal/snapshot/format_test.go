@@ -192,7 +192,7 @@ func TestFilesComeBackWholeOrNotAtAll(t *testing.T) {
 func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 	store, repo, a := newActor(t)
 	dir := t.TempDir()
-	cache := repo.NewCache("a", dir)
+	cache := repo.NewCache("a", dir, packstore.OnDisk)
 	var h heads.Head
 	for i := range uint64(3) {
 		a.write("m", i*100, 3000>>i, 2*i+1)
@@ -219,7 +219,7 @@ func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	_, repo, a := newActor(t)
 	dir := t.TempDir()
-	cache := repo.NewCache("a", dir)
+	cache := repo.NewCache("a", dir, packstore.OnDisk)
 	for i := range uint64(4) {
 		a.write("m", 0, 500, 2*i+1)
 		g, err := repo.Packs.Open(bg, a.save(t).Latest().Manifest)
@@ -265,7 +265,7 @@ func TestACacheTurnsToANewerGenerationWhenItsOwnIsCollected(t *testing.T) {
 		}
 		return blob.ErrNotFound
 	})
-	h, _, err := repo.NewCache("a", t.TempDir()).StockAll(bg)
+	h, _, err := repo.NewCache("a", t.TempDir(), packstore.OnDisk).StockAll(bg)
 	if err != nil || h.Generation != 2 {
 		t.Errorf("got generation %d and %v, want the second", h.Generation, err)
 	}

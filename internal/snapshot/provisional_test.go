@@ -40,7 +40,7 @@ func newPair(t testing.TB) *pair {
 func newUnsavedPair(t testing.TB) *pair {
 	p := &pair{t: t, spoolDir: filepath.Join(t.TempDir(), "spool"), cacheDir: t.TempDir()}
 	p.store, p.all, p.instance = newActor(t)
-	p.follower = p.all.NewCache("a", p.cacheDir)
+	p.follower = p.all.NewCache("a", p.cacheDir, packstore.OnDisk)
 	must(t, p.UseSpool(bg, packstore.NewSpool(p.spoolDir)))
 	p.write("m", 0, 512, 2)
 	return p

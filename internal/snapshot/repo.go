@@ -81,6 +81,9 @@ func (r *Repo) WithRing(ring *keyring.Ring) *Repo { return r.on(r.Packs.WithRing
 // WithCache returns a repo on [packstore.Store.WithCache].
 func (r *Repo) WithCache(dir string) *Repo { return r.on(r.Packs.WithCache(dir)) }
 
+// Over returns a repo on [packstore.Cache.Over].
+func (s *Cache) Over(r *Repo) *Repo { return r.on(s.packs.Over(r.Packs)) }
+
 // PutBuild stores the blocks of an image as m.Build, and fills in the rest of its description.
 func (r *Repo) PutBuild(ctx context.Context, tenant string, m images.Image, blocks page.Change) error {
 	return r.putBuild(ctx, tenant, m, func(ctx context.Context, w *Writer) (*Upload, error) {

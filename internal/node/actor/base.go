@@ -38,7 +38,7 @@ func (in *parts) base(saved *packstore.Generation) volume.Opener {
 		var own page.Space
 		if first := given.Swap(nil); first != nil && *first != nil {
 			own = *first
-		} else if saved, err := repo.Packs.WithCache(in.warmCopy.Dir()).WithRing(r.Ring).Open(ctx, cmp.Or(in.twin.Stored(), r.Manifest)); err == nil {
+		} else if saved, err := in.warmCopy.Over(repo.Packs).WithRing(r.Ring).Open(ctx, cmp.Or(in.twin.Stored(), r.Manifest)); err == nil {
 			own = saved.Space(volume.Space)
 		} else {
 			return nil, err

@@ -28,7 +28,7 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	repo := in.host.repo.WithCache(in.warmCopy.Dir())
+	repo := in.warmCopy.OverRepo(in.host.repo)
 	head.Ring = in.record.Ring
 	writer, _, err := repo.NewWriter(ctx, head)
 	in.opening.Lock()

@@ -77,7 +77,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.host.replicas.PacksFor(plan.Head).WithCache(in.warmCopy.Dir()).WithRing(in.record.Ring).Open(ctx, from.Manifest)
+	saved, err := in.warmCopy.Over(in.host.replicas.PacksFor(plan.Head)).WithRing(in.record.Ring).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}

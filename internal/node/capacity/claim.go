@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Kind says what a copy is for. Each kind is given up before the later ones. Neighbours of other releases read the values, so those stay.
+// A Kind says what a copy is for. Each kind is given up before the later ones. Neighbours of later releases read the values, so those stay.
 type Kind int
 
 // The kinds.
@@ -28,9 +28,11 @@ const (
 	// Mirror has the blocks of a followed actor, and HotMirror those of one that sends provisional cuts.
 	Mirror
 	HotMirror
-	// Busy has the packs of an actor that is about to run here, or of a followed one that cannot work before all its memory is in, with its provisional cuts.
+	// Busy has the stored packs of an actor that is about to run here, or of a followed one that cannot work before all its memory is in.
 	Busy
-	// Spool has cuts that the store lacks. Its room comes back only after a commit, so spools are asked together with Busy.
+	// Cut has the packs of a followed actor's provisional cuts. The store lacks those, so to give them up can cost work and not only time.
+	Cut
+	// Spool has an instance's own provisional cuts. Its room comes back only after a commit, so spools are asked together with Cut.
 	Spool
 	// Needed is never given up. It is an image in use, which keeps its actors running while the store is away.
 	Needed
@@ -63,9 +65,9 @@ func (b balance) allowance(percent int64) int64 { return min(b.spare/100*percent
 type Claim struct {
 	ledger *Ledger
 	path   string
-	giveUp func()
-	// asked says that giveUp is running.
-	asked atomic.Bool
+	giveUp request
+	// whole is nil unless it is the claim of some [Cuts], whose files lie among those of that one.
+	whole *Claim
 
 	// Ledger.mu guards the rest.
 	kind Kind
@@ -79,7 +81,7 @@ type Claim struct {
 // Claim begins to account for the copy at path. While its room is needed, giveUp is called again and again, one call at a time and on a goroutine of its own.
 // It must have the copy removed or emptied soon.
 func (l *Ledger) Claim(path string, kind Kind, giveUp func()) *Claim {
-	c := &Claim{ledger: l, path: path, giveUp: giveUp, kind: kind, used: time.Now()}
+	c := &Claim{ledger: l, path: path, giveUp: request{do: giveUp}, kind: kind, used: time.Now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.claims[c] = true
@@ -92,6 +94,11 @@ func (c *Claim) Room(kind Kind) int64 {
 	l := c.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return c.roomLocked(kind)
+}
+
+func (c *Claim) roomLocked(kind Kind) int64 {
+	l := c.ledger
 	if kind == Suspended {
 		kind++
 	}
@@ -143,25 +150,30 @@ func (c *Claim) Remove() {
 	}
 }
 
-func (c *Claim) ask() {
-	if c.asked.CompareAndSwap(false, true) {
+// A request runs a function on a goroutine of its own, unless that is running.
+type request struct {
+	do      func()
+	running atomic.Bool
+}
+
+func (r *request) ask() {
+	if r.running.CompareAndSwap(false, true) {
 		go func() {
-			defer c.asked.Store(false)
-			c.giveUp()
+			defer r.running.Store(false)
+			r.do()
 		}()
 	}
 }
+
+func (c *Claim) pinnedLocked(now time.Time) bool { return now.Before(cmp.Or(c.whole, c).pinned) }
 
 // surplusLocked returns the claims that must go, the least recently used of the earliest kind first. Neighbours give up their earlier kinds meanwhile.
 func (l *Ledger) surplusLocked() (surplus []*Claim) {
 	b := l.last
 	excess := b.copies() - b.allowance(keepPercent)
-	crowded := excess >= b.own.below(Busy)+b.others.below(Busy)
-	if crowded {
-		l.crowded = time.Now()
-	}
+	crowded := excess >= b.own.below(Cut)+b.others.below(Cut)
 	for _, c := range slices.SortedFunc(maps.Keys(l.claims), func(x, y *Claim) int { return cmp.Or(cmp.Compare(x.kind, y.kind), x.used.Compare(y.used)) }) {
-		if c.held == 0 || c.kind == Needed || time.Now().Before(c.pinned) {
+		if c.held == 0 || c.kind == Needed || c.pinnedLocked(time.Now()) {
 			continue
 		}
 		if c.kind == Spool && crowded || c.kind < Spool && excess > b.others.below(c.kind) {
@@ -188,7 +200,7 @@ func (l *Ledger) measure(tight bool) (held holdings, pinned int64) {
 	paths := map[*Claim]string{}
 	l.mu.Lock()
 	for c := range l.claims {
-		if c.kind != Needed && (all || c.stale) {
+		if c.kind != Needed && c.whole == nil && (all || c.stale) {
 			paths[c], c.stale = c.path, false
 		}
 	}
@@ -207,7 +219,12 @@ func (l *Ledger) measure(tight bool) (held holdings, pinned int64) {
 		c.held = size
 	}
 	for c := range l.claims {
-		if began.Before(c.pinned) {
+		if _, measured := sizes[c.whole]; measured {
+			c.whole.held = max(0, c.whole.held-c.held)
+		}
+	}
+	for c := range l.claims {
+		if c.pinnedLocked(began) {
 			pinned += c.held
 		} else if c.kind != Needed {
 			held[c.kind] += c.held

@@ -31,13 +31,11 @@ const (
 	ample                    = fastest * int64(longestLook/time.Second)
 )
 
-// cutsRest is how long a worker takes no cuts of others after its disk had no room for them.
-const cutsRest = time.Minute
-
 // A Ledger is one worker's account. Goroutines may share it.
 type Ledger struct {
 	dir    string
 	joined chan struct{}
+	memory func() memory
 
 	looking    sync.Mutex // is held during a look, and guards the two fields below
 	neighbours *room.Neighbours
@@ -46,9 +44,8 @@ type Ledger struct {
 	mu     sync.Mutex // guards the rest, and the fields of each Claim and Share that say so
 	shares []*Share
 	claims map[*Claim]bool
+	cuts   map[*Cuts]bool
 	last   balance
-	// crowded is when the disk last had no room for copies of kind Busy.
-	crowded time.Time
 }
 
 // A balance is the result of a look. It covers all workers on the disk.
@@ -61,11 +58,13 @@ type balance struct {
 	volumes            []room.Volume
 	// own is what this worker's claims hold, and others what its neighbours' do.
 	own, others holdings
+	// cutMemory is how many more bytes of cuts may lie in memory. [Cuts.AddMemory] counts it down between looks.
+	cutMemory int64
 }
 
 // New returns the ledger of the disk that holds dir. Neighbours may be nil. The ledger knows of no room before its first look.
 func New(dir string, neighbours *room.Neighbours) *Ledger {
-	return &Ledger{dir: dir, neighbours: neighbours, joined: make(chan struct{}, 1), claims: map[*Claim]bool{}}
+	return &Ledger{dir: dir, neighbours: neighbours, joined: make(chan struct{}, 1), claims: map[*Claim]bool{}, cuts: map[*Cuts]bool{}, memory: hostMemory}
 }
 
 // Run looks at the disk until ctx ends.
@@ -109,13 +108,15 @@ func (l *Ledger) Look() (vacant int64) {
 	b.size, b.floor, b.forRestores = disk.Size, disk.Floor(), cleared.ForRestores(b.volumes)+pinned
 	_ = l.neighbours.Publish(room.Account{Volumes: b.volumes[:len(shares)], Copies: b.own[:], Spare: b.spare}) // The neighbours then go by their own accounts.
 
+	memory := l.memory()
+
 	l.mu.Lock()
 	l.last = b
-	surplus := l.surplusLocked()
-	l.mu.Unlock()
-	for _, c := range surplus {
-		c.ask()
+	for _, c := range l.surplusLocked() {
+		c.giveUp.ask()
 	}
+	l.weighMemoryLocked(memory)
+	l.mu.Unlock()
 	limit(shares, more, b, disk.Pressure(b.volumes))
 	return b.vacant()
 }
@@ -144,15 +145,8 @@ func (l *Ledger) ForRestores() int64 { return l.balance().forRestores }
 // Volumes returns all those on the disk, as of the last look. The caller must not change them.
 func (l *Ledger) Volumes() []room.Volume { return l.balance().volumes }
 
-// TakesCuts reports whether the worker should accept others' provisional cuts. One that has just lacked the room would drop them again, and be sent all for each cut.
-func (l *Ledger) TakesCuts() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Since(l.crowded) > cutsRest
-}
-
 // MaySpool reports whether a spool of that size would stay. Any may begin whose size is not known, and so is 0.
 func (l *Ledger) MaySpool(size int64) bool {
 	b := l.balance()
-	return size == 0 || b.own[Busy]+b.others[Busy]+size <= b.spare-b.floor
+	return size == 0 || b.own[Cut]+b.others[Cut]+size <= b.spare-b.floor
 }

@@ -111,12 +111,10 @@ func TestCopiesTakeNothingFromAVolumesShareAndGoInOrder(t *testing.T) {
 		v.used = 16 * mib
 		r.expect("busy mirror newer", l)
 		v.used = 32 * mib
-		if r.expect("busy", l); !l.TakesCuts() {
-			t.Error("it takes no cuts, though they fit")
-		}
+		r.expect("busy", l)
 		v.used = 40 * mib
-		if r.expect("", l); l.TakesCuts() || left(share) != 8 {
-			t.Errorf("takes cuts: %v; the volume may grow by %d MiB", l.TakesCuts(), left(share))
+		if r.expect("", l); left(share) != 8 {
+			t.Errorf("the volume may grow by %d MiB", left(share))
 		}
 	})
 }
@@ -165,6 +163,55 @@ func TestACopyMayTakeTheRoomOfEarlierKinds(t *testing.T) {
 		other.Reserve(Suspended, 30*mib)
 		if newest := mine.Room(Suspended) / mib; newest != 38 {
 			t.Errorf("the newest suspended actor may have %d MiB", newest)
+		}
+	})
+}
+
+func TestACutGoesLastAndIsRefusedOnlyForOtherCuts(t *testing.T) {
+	onSmallDisk(t, func(r rig) {
+		l := New(r.dir, nil)
+		v, _ := r.join(l)
+		r.keep(l, "busy", Busy, 16)
+		dir := filepath.Join(r.dir, "hot")
+		must(t, os.Mkdir(dir, 0o700))
+		claim := l.Claim(dir, Busy, func() { _ = os.Remove(dir + "/stored") })
+		cuts, other := claim.Cuts(nil, func() { _ = os.RemoveAll(dir) }), claim.Cuts(nil, nil)
+		must(t, os.WriteFile(dir+"/stored", make([]byte, 16*mib), 0o600))
+		l.Look()
+		if !cuts.AddDisk(24*mib) || other.AddDisk(24*mib) || !other.AddDisk(mib) || !other.AddDisk(-mib) {
+			t.Fatal("the disk should take one large cut beside the copies, and then only a small one")
+		}
+		must(t, os.WriteFile(dir+"/cut", make([]byte, 24*mib), 0o600))
+		v.used = 12 * mib
+		r.expect("hot", l, l)
+		if _, err := os.Stat(dir + "/stored"); err == nil || !l.MaySpool(4*mib) {
+			t.Errorf("the stored pack gives %v, and a spool may stay: %v", err, l.MaySpool(4*mib))
+		}
+		v.used = 40 * mib
+		r.expect("", l)
+	})
+}
+
+func TestCutsLieInMemoryWhileTheHostCanSpareIt(t *testing.T) {
+	onSmallDisk(t, func(r rig) {
+		l, host := New(r.dir, nil), memory{total: 800, available: 700}
+		l.memory = func() memory { return host }
+		var spilt []string
+		cutsOf := func(name string) *Cuts {
+			return l.Claim(name, Busy, nil).Cuts(func() { spilt = append(spilt, name) }, nil)
+		}
+		large, small := cutsOf("large"), cutsOf("small")
+		l.Look()
+		if !large.AddMemory(70) || small.AddMemory(31) || !small.AddMemory(20) {
+			t.Fatal("together they should get an eighth")
+		}
+		host.available = 150
+		if r.expect("", l); small.AddMemory(1) || len(spilt) > 0 {
+			t.Errorf("while memory is scarce, one has grown or %q have spilt", spilt)
+		}
+		host.available = 60
+		if r.expect("", l); !slices.Equal(spilt, []string{"large"}) {
+			t.Errorf("for a shortage of 40, %q have spilt", spilt)
 		}
 	})
 }

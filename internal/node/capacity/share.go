@@ -110,7 +110,7 @@ func limit(shares []*Share, more []int64, b balance, pressure room.Pressure) {
 			if b.spare == 0 && s.usage.Held > leastThrowaway { // No limit binds the blocks that it fetches.
 				s.actor.Abort(errors.New("the worker's disk has no room for the actor's saved files"))
 			}
-			unneeded := b.allowance(keepPercent) - b.own[Busy] - b.others[Busy]
+			unneeded := b.allowance(keepPercent) - b.own[Busy] - b.others[Busy] - b.own[Cut] - b.others[Cut]
 			more[i] = max(0, unneeded/throwaways, min(b.floor/8, leastThrowaway/2)-taken)
 		}
 		s.limit(taken, more[i], pressure)

@@ -24,20 +24,14 @@ import (
 // For claimHold it is not compared with the head, which that takeover may have claimed.
 const cutHold, claimHold = time.Second, time.Minute
 
-var (
-	errTakingOver = errors.New("it is preparing to take the actor over")
-	errNoRoom     = errors.New("its disk is nearly full")
-)
+var errTakingOver = errors.New("it is preparing to take the actor over")
 
 // openCopy returns an actor's copy, unless a takeover relies on that as it is. So many bytes of packs are about to be added.
 func (s *Set) openCopy(id string, bytes int) (*Copy, error) {
-	if !s.Ledger.TakesCuts() {
-		return nil, errNoRoom
-	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	c := s.copies[id]
 	if s.here[id] || c != nil && time.Since(c.held) < cutHold {
+		s.mu.Unlock()
 		return nil, errTakingOver
 	}
 	if c == nil {
@@ -47,6 +41,8 @@ func (s *Set) openCopy(id string, bytes int) (*Copy, error) {
 	c.intake.bytes += uint64(bytes)
 	// On a billed store an idle actor sends cuts too, and its copy is the first to give way.
 	c.followLocked(!s.billed.Load() || c.purpose != followedIdle || c.intake.hot, max(c.followed, 1))
+	s.mu.Unlock()
+	c.made()
 	return c, nil
 }
 
@@ -57,6 +53,18 @@ func (s *Set) TakePack(id, key string, pack []byte) error {
 		return err
 	}
 	return c.cache.Add(key, pack)
+}
+
+// spill moves the copy's cut from memory to the disk, or else gives it up.
+func (c *Copy) spill() {
+	if err := c.cache.Packs().Spill(); err != nil {
+		c.dropCuts()
+	}
+}
+
+func (c *Copy) dropCuts() {
+	slog.Warn("no room to keep a followed actor's cut", "id", c.id)
+	c.cache.DropCuts()
 }
 
 // TakeHostFile keeps a host file that the owner of a followed actor has sent.

@@ -45,11 +45,14 @@ const (
 // A Copy is a cache with the pages of one actor. It may be dropped under its readers.
 type Copy struct {
 	id, dir string
+	// made makes dir, which is not done under Set.mu, as a busy disk can take seconds.
+	made func()
 	// ctx ends when it is dropped.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	claim  *capacity.Claim
+	cuts   *capacity.Cuts
 	memory preloaded
 	mirror mirror
 	// adopting is the last epoch of which a cut has begun to be stored. That instance is over, so its late offers replace nothing.
@@ -123,25 +126,45 @@ func (s *Set) AddPack(id, key string, pack []byte) error {
 // copyOf returns an actor's copy, which may be new, for some use other than keeping it.
 func (s *Set) copyOf(id string) *Copy {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.copyOfLocked(id)
+	c := s.copyOfLocked(id)
+	s.mu.Unlock()
+	c.made()
+	return c
 }
 
+// copyOfLocked leaves it to the caller to call made.
 func (s *Set) copyOfLocked(id string) *Copy {
 	c := s.copies[id]
 	if c == nil {
 		c = &Copy{id: id, dir: filepath.Join(s.Dir, format.NewID()), stopKeeping: func() {}}
-		_ = os.MkdirAll(c.dir, 0o700) // Without it the store has every page.
 		c.ctx, c.cancel = context.WithCancel(s.ctx)
-		c.claim = s.Ledger.Claim(c.dir, capacity.Busy, func() { s.Drop(c) })
+		c.claim = s.Ledger.Claim(c.dir, capacity.Busy, func() { s.giveWay(c) })
+		c.cuts = c.claim.Cuts(c.spill, c.dropCuts)
+		c.made = sync.OnceFunc(func() { _ = os.MkdirAll(c.dir, 0o700) }) // Without it the store has every page.
 		c.mirror.claim = s.Ledger.Claim(c.dir+mirrorSuffix, capacity.Mirror, func() { s.dropMirror(c) })
 		c.memory.ledger = s.Ledger
-		s.copies[id], c.cache = c, s.Repo.NewCache(id, c.dir)
+		s.copies[id], c.cache = c, s.Repo.NewCache(id, c.dir, c.cuts)
 		go s.expire(c)
 	}
 	c.used = time.Now()
 	c.stopKeeping()
 	return c
+}
+
+// giveWay frees the room of a copy's stored packs. A provisional cut stays, and a takeover then reads the rest from the store.
+func (s *Set) giveWay(c *Copy) {
+	s.mu.Lock()
+	followed := c.purpose >= followedIdle && !s.here[c.id]
+	if followed {
+		c.stopKeeping()
+		c.followLocked(c.purpose == followedBusy, 1)
+	}
+	s.mu.Unlock()
+	if c.HoldsCut() || followed && c.cache.Receiving() {
+		c.cache.Packs().Shed()
+	} else {
+		s.Drop(c)
+	}
 }
 
 // expire drops a copy once nothing is likely to read it.
@@ -180,6 +203,9 @@ func (s *Set) Drop(c *Copy) {
 		if standby != nil {
 			standby.Dismiss()
 		}
+		c.cache.Packs().Close()
+		c.cuts.Release()
+		c.made() // So that nobody makes it afterwards.
 		c.stocking.Lock()
 		defer c.stocking.Unlock()
 		c.memory.drop()
@@ -191,23 +217,31 @@ func (s *Set) Drop(c *Copy) {
 
 // Take gives a rebuild its actor's copy, and the helpers for its start, which the caller dismisses.
 func (s *Set) Take(id string) (*Copy, *restore.Helpers) {
+	c := s.copyOf(id)
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.copyOfLocked(id)
 	standby := c.standby
 	c.standby = nil
+	s.mu.Unlock()
 	if standby == nil {
 		standby = s.Launch(id)
 	}
 	return c, standby
 }
 
-// Dir returns the directory of the copy's packs, or "" for nil.
-func (c *Copy) Dir() string {
+// Over returns packs that are read from the copy where it has them. c may be nil.
+func (c *Copy) Over(packs *packstore.Store) *packstore.Store {
 	if c == nil {
-		return ""
+		return packs
 	}
-	return c.dir
+	return c.cache.Packs().Over(packs)
+}
+
+// OverRepo is Over for a repo.
+func (c *Copy) OverRepo(repo *snapshot.Repo) *snapshot.Repo {
+	if c == nil {
+		return repo
+	}
+	return c.cache.Over(repo)
 }
 
 // HoldsCut reports whether the copy, which may be nil, has a provisional cut.

@@ -159,6 +159,7 @@ func (s *Set) follow(id string, update update) (fetched uint64, _ error) {
 	c.stopKeeping = cancel
 	in := c.intake
 	s.mu.Unlock()
+	c.made()
 
 	racing := func() bool { return c.cache.Receiving() && (in.hot || !s.billed.Load()) }
 	c.stocking.Lock()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,14 +9,6 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
-
-func TestAFollowerThatWasShortOfRoomTakesNoPacks(t *testing.T) {
-	s := &Set{Config: Config{Ledger: capacity.New("/proc", nil)}}
-	s.Ledger.Look()
-	if err := s.TakePack("a", "key", nil); !errors.Is(err, errNoRoom) {
-		t.Errorf("it gives %v", err)
-	}
-}
 
 func TestALargeCopyWithoutAMirrorAsksAgainAtEachUpdate(t *testing.T) {
 	s, c := &Set{}, &Copy{purpose: followedBusy, followed: 4 << 30}

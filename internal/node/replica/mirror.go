@@ -104,7 +104,7 @@ func (s *Set) updateMirror(c *Copy) error {
 	}
 	files := g.Space(volume.Space)
 	if !s.reserveMirror(c, files.Present().Len(), hot) {
-		m.release().Close()
+		c.releaseMirror().Close()
 		return packstore.ErrTooLarge
 	}
 	if m.blocks != nil {
@@ -113,7 +113,11 @@ func (s *Set) updateMirror(c *Copy) error {
 		return err
 	}
 	m.of = g
-	return m.blocks.Fill(ctx, files)
+	if err := m.blocks.Fill(ctx, files); err != nil {
+		return err
+	}
+	c.cache.Packs().Mirrored(g.OnlyOf(volume.Space))
+	return nil
 }
 
 // reserveMirror reports whether one of that size fits.
@@ -132,8 +136,10 @@ func (s *Set) reserveMirror(c *Copy, size uint64, hot bool) bool {
 	return size > 0
 }
 
-// release returns the blocks, or nil, and forgets them. Precondition: mu is held.
-func (m *mirror) release() (blocks *volume.Mirror) {
+// releaseMirror returns the blocks, or nil, and forgets them. The copy then wants their packs again. Precondition: mirror.mu is held.
+func (c *Copy) releaseMirror() (blocks *volume.Mirror) {
+	m := &c.mirror
+	c.cache.Packs().Mirrored(nil)
 	blocks, m.blocks, m.of = m.blocks, nil, nil
 	return blocks
 }
@@ -152,7 +158,7 @@ func (s *Set) TakeMirror(c *Copy, g *packstore.Generation) *volume.Mirror {
 	if m.blocks != nil && g != nil {
 		m.blocks.Forget(g.Since(m.of, volume.Space))
 	}
-	return m.release()
+	return c.releaseMirror()
 }
 
 func (s *Set) dropMirror(c *Copy) { s.TakeMirror(c, nil).Close() }

@@ -25,7 +25,7 @@ func cachePath(dir, key string) string {
 }
 
 func (ps *Store) readCache(key string, p []byte, off uint64) bool {
-	return ps.cache != "" && readPack(ps.cache, key, p, off)
+	return ps.received.read(key, p, off) || ps.cache != "" && readPack(ps.cache, key, p, off)
 }
 
 func readPack(dir, key string, p []byte, off uint64) bool {
@@ -61,12 +61,21 @@ type Cache struct {
 	// whole has the keys of the packs that Follow has copied.
 	whole map[string]bool
 	// received is what the actor's owner has sent.
-	received received
+	received *received
 }
 
 // NewCache returns an empty cache in the directory that was given to [Store.WithCache].
-func (ps *Store) NewCache() *Cache {
-	return &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}}
+func (ps *Store) NewCache(cuts Allowance) *Cache {
+	s := &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}, received: &received{allowance: cuts, packs: map[string]receipt{}, gone: map[string]bool{}}}
+	s.packs = s.Over(ps)
+	return s
+}
+
+// Over is [Store.WithCache] for the cache's directory, and also reads the packs that lie in memory. Any goroutine may call it.
+func (s *Cache) Over(ps *Store) *Store {
+	over := ps.WithCache(s.packs.cache)
+	over.received = s.received
+	return over
 }
 
 // ErrTooLarge means that a generation does not fit in a cache's limit.
@@ -74,41 +83,52 @@ var ErrTooLarge = errors.New("it does not fit in the cache")
 
 // Stock drops the packs that g, whose manifest is at ref, does not read, and fetches what the cache lacks of its pages.
 // It returns the most that the cache can then hold, or [ErrTooLarge] if that is over limit.
-func (s *Cache) Stock(ctx context.Context, ref format.Ref, g *Generation, limit uint64) (size uint64, _ error) {
-	size, err := s.prune(ctx, ref, g.Manifest, limit)
-	if err != nil {
+func (s *Cache) Stock(ctx context.Context, ref format.Ref, g *Generation, limit uint64) (size uint64, err error) {
+	if _, size, err = s.prune(ref, g.Manifest, limit); err != nil {
 		return 0, err
 	}
 	return size, s.stock(ctx, slices.Collect(maps.Values(g.Index))...)
 }
 
-// prune drops the packs that neither the pinned cut nor the manifest at ref reads, and returns the size of the latter's.
-func (s *Cache) prune(ctx context.Context, ref format.Ref, m format.Manifest, limit uint64) (size uint64, _ error) {
-	live := map[string]bool{cachePath(s.packs.cache, ref.Key): true}
+// prune drops the packs that neither the pinned cut nor the manifest at ref needs. It returns those of the latter that the cache should have, and their size.
+func (s *Cache) prune(ref format.Ref, m format.Manifest, limit uint64) (wanted map[string]format.PackInfo, size uint64, _ error) {
+	r := s.received
+	r.mu.Lock()
+	cut, mirrored, gone := r.cut, r.mirrored, r.gone
+	r.gone = map[string]bool{}
+	r.mu.Unlock()
+
+	wanted = map[string]format.PackInfo{}
 	for key, pack := range m.Packs {
-		live[cachePath(s.packs.cache, key)], size = true, size+pack.Size
-	}
-	for key := range s.pinnedReads(ctx) {
-		live[cachePath(s.packs.cache, key)] = true
-	}
-	maps.DeleteFunc(s.stocked, func(ref format.Ref, _ bool) bool {
-		_, read := m.Packs[ref.Key]
-		return !read
-	})
-	maps.DeleteFunc(s.whole, func(key string, _ bool) bool { return !live[cachePath(s.packs.cache, key)] })
-	entries, err := os.ReadDir(s.packs.cache)
-	for _, key := range s.received.prune(func(key string) bool { return live[cachePath(s.packs.cache, key)] }) {
-		live[cachePath(s.packs.cache, key)] = true
-	}
-	for _, entry := range entries {
-		if path := filepath.Join(s.packs.cache, entry.Name()); !live[path] {
-			err = errors.Join(err, os.RemoveAll(path)) // A newer provisional cut may just have removed it.
+		// A takeover reads no page that the cut has replaced.
+		replaced := cut.base == ref && cut.reads != nil && !cut.needs(key) && key != ref.Key && !slices.ContainsFunc(records(m), func(r format.Ref) bool { return r.Key == key })
+		if !replaced && !mirrored[key] {
+			wanted[key], size = pack, size+pack.Size
 		}
 	}
-	if size > limit { // Only now, as the owner goes on sending packs to a cache that is too small.
-		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
+	// A later generation than the cut's base may have left some of its packs, and the store may then delete those.
+	keys := map[string]bool{ref.Key: true}
+	for _, packs := range []map[string]format.PackInfo{wanted, cut.reads} {
+		for key := range packs {
+			keys[key] = !mirrored[key]
+		}
 	}
-	return size, err
+	maps.DeleteFunc(s.stocked, func(ref format.Ref, _ bool) bool { return !keys[ref.Key] || gone[ref.Key] || gone[allPacks] })
+	maps.DeleteFunc(s.whole, func(key string, _ bool) bool { return !keys[key] || gone[key] || gone[allPacks] })
+
+	entries, err := os.ReadDir(s.packs.cache) // First, so that no file is newer than its receipt.
+	for _, key := range s.pruneReceived(m, func(key string) bool { return keys[key] }) {
+		keys[key] = true
+	}
+	live := map[string]bool{}
+	for key, kept := range keys {
+		live[cachePath(s.packs.cache, key)] = kept
+	}
+	removeEntries(s.packs.cache, entries, live)
+	if size > limit { // Only now, as the owner goes on sending packs to a cache that is too small.
+		return nil, 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
+	}
+	return wanted, size, err
 }
 
 // TopUp fetches what the cache lacks of one space of g.
@@ -117,10 +137,13 @@ func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
 }
 
 func (s *Cache) stock(ctx context.Context, spaces ...format.Extents) error {
+	s.received.mu.Lock()
+	mirrored := s.received.mirrored
+	s.received.mu.Unlock()
 	var lacking format.Extents
 	for _, space := range spaces {
 		for _, e := range space {
-			if e.Frame.Stored() && !s.stocked[e.Frame.Ref] && !s.whole[e.Frame.Key] && !s.received.has(e.Frame.Key) {
+			if e.Frame.Stored() && !s.stocked[e.Frame.Ref] && !s.whole[e.Frame.Key] && !mirrored[e.Frame.Key] && !s.received.has(e.Frame.Key) {
 				lacking = append(lacking, e)
 			}
 		}
@@ -157,13 +180,14 @@ func (s *Cache) Follow(ctx context.Context, ref format.Ref, limit func(recent ui
 			recent += pack.Size
 		}
 	}
-	if size, err = s.prune(ctx, ref, m, limit(recent)); err != nil {
+	wanted, size, err := s.prune(ref, m, limit(recent))
+	if err != nil {
 		return 0, 0, err
 	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
 	group.SetLimit(page.Width(ctx, parallelReads))
-	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(m.Packs)), func(key string) bool { return s.whole[key] || s.received.has(key) })
+	lacking := slices.DeleteFunc(slices.Collect(maps.Keys(wanted)), func(key string) bool { return s.whole[key] || s.received.has(key) })
 	// The oldest are the likeliest to last.
 	slices.SortFunc(lacking, func(a, b string) int { return cmp.Compare(m.Packs[a].Generation, m.Packs[b].Generation) })
 	for _, key := range lacking {
@@ -206,5 +230,5 @@ func (ps *Store) StockWhole(ctx context.Context, manifest format.Ref) error {
 	if err != nil {
 		return err
 	}
-	return ps.NewCache().stock(ctx, slices.Collect(maps.Values(g.Index))...)
+	return ps.NewCache(OnDisk).stock(ctx, slices.Collect(maps.Values(g.Index))...)
 }

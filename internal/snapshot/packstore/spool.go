@@ -162,9 +162,14 @@ func (s *Spool) removeOthers(packs []format.Ref) {
 // removeAllBut leaves what it cannot remove to go with the instance.
 func removeAllBut(dir string, wanted map[string]bool) {
 	entries, _ := os.ReadDir(dir)
+	removeEntries(dir, entries, wanted)
+}
+
+// removeEntries removes those files of dir whose paths are not wanted. What it cannot remove is left for the next time.
+func removeEntries(dir string, entries []os.DirEntry, wanted map[string]bool) {
 	for _, entry := range entries {
 		if path := filepath.Join(dir, entry.Name()); !wanted[path] {
-			_ = os.Remove(path)
+			_ = os.RemoveAll(path)
 		}
 	}
 }

@@ -26,6 +26,9 @@ type Store struct {
 	uploads, downloads blob.Link
 	cache              string     // a directory, or empty
 	inherited          *inherited // may be nil
+	received           *received  // likewise
+	// offline has it read nothing from the bucket.
+	offline bool
 	// spool may be nil. Spooled, if not nil, hears of each pack that goes there in place of the bucket.
 	spool   *Spool
 	spooled func(key string)
@@ -55,7 +58,7 @@ func (ps *Store) WithUploads(link blob.Link) *Store { return ps.WithLinks(link, 
 // so that another process opens the same generation without the bucket.
 func (ps *Store) WithCache(dir string) *Store {
 	cached := *ps
-	cached.cache = dir
+	cached.cache, cached.received = dir, nil
 	return &cached
 }
 
@@ -129,7 +132,7 @@ func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 	if err := ps.readStored(ctx, ref, stored); err != nil {
 		return err
 	}
-	if ps.cache != "" {
+	if ps.cache != "" && (ps.received == nil || !ps.received.has(ref.Key)) {
 		_ = ps.writeCache(ref.Key, stored, ref.Offset) // The next reader then asks the store.
 	}
 	record, err := (&decrypter{ring: ps.ring}).open(nil, ref, stored)
@@ -201,6 +204,9 @@ func (ps *Store) PutPack(ctx context.Context, key string, data []byte, cond blob
 func (ps *Store) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
 	if ps.spool != nil && readPack(ps.spool.dir, key, p, off) && check() == nil || ps.readCache(key, p, off) && check() == nil {
 		return nil
+	}
+	if ps.offline {
+		return blob.ErrNotFound
 	}
 	if ps.inherited.has(key) {
 		return ps.fetchInherited(ctx, key, p, off, check)
