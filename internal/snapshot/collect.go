@@ -31,7 +31,9 @@ const (
 // A pack passes from issued to the writer's base, from there to superseded, and on to garbage.
 type packLedger struct {
 	// issued are the keys that no commit has taken yet: true for those of a cut, and false for those of a compaction.
-	issued     map[string]bool
+	issued map[string]bool
+	// whole has the packs in the spool that have been issued, whatever has become of them.
+	whole      map[string]bool
 	superseded []lifetime
 	// garbage is what no head reaches, and so none ever will.
 	garbage []string

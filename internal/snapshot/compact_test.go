@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
@@ -89,8 +90,8 @@ func TestAnActorThatOnlyAppendsKeepsFewPacks(t *testing.T) {
 				delete(g.weight.Packs, key)
 				delete(g.manifest.Packs, key)
 			}
-			for ; moved > 0; moved -= packBytes {
-				add(min(moved, packBytes))
+			for ; moved > 0; moved -= blob.UsualPack {
+				add(min(moved, blob.UsualPack))
 			}
 		}
 		if n := len(g.manifest.Packs); n > 900 {

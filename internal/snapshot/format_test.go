@@ -211,7 +211,7 @@ func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 		t.Fatalf("the cache has %d of %d packs", len(copies), len(g.Manifest.Packs))
 	}
 	for _, path := range copies {
-		must(t, os.WriteFile(path, make([]byte, 2*packBytes), 0o600))
+		must(t, os.WriteFile(path, make([]byte, 2*blob.UsualPack), 0o600))
 	}
 	must(t, differs(repo.WithCache(dir), h.Latest().Manifest, a.now))
 }

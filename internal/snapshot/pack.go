@@ -19,15 +19,32 @@ import (
 )
 
 const (
-	// A pack is full at packBytes or, on a narrow link, less.
-	packBytes       = 4 << 20
-	parallelUploads = 8
-	parallelFrames  = 8
-	// A cut's pack of over ownPack bytes ends with its space. Memory is rewritten far sooner than files, and would leave their packs mostly dead.
-	ownPack = 2 << 20
+	// parallelUploads is how many packs a packer sends at once, if its link lets it. An actor is unheard while a takeover sends its own.
+	parallelUploads, takeoverUploads = 8, 64
+	parallelFrames                   = 8
 )
 
-var packBuffers = pool.Pool[[packBytes + len(format.FrameBuffer{})]byte]{}
+// A pack that is being filled begins in a small buffer, and moves to a large one if it outgrows that.
+var (
+	smallBuffers pool.Pool[[blob.UsualPack + len(format.FrameBuffer{})]byte]
+	largeBuffers pool.Pool[[blob.LargestPack + len(format.FrameBuffer{})]byte]
+)
+
+// A packBuffer is memory for one pack.
+type packBuffer struct {
+	bytes   []byte
+	release func()
+}
+
+// borrowPack returns an empty buffer that has room for size bytes, unless a record makes them more than any pack has.
+func borrowPack(size int) packBuffer {
+	if size <= blob.UsualPack+len(format.FrameBuffer{}) {
+		small := smallBuffers.Get()
+		return packBuffer{small[:0], func() { smallBuffers.Put(small) }}
+	}
+	large := largeBuffers.Get()
+	return packBuffer{large[:0], func() { largeBuffers.Put(large) }}
+}
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
@@ -43,11 +60,10 @@ type packer struct {
 	mu     sync.Mutex      // guards the fields below
 	key    string          // of the open pack, or empty
 	cipher *keyring.Cipher // the same, or nil
-	open   []byte
+	open   packBuffer
 	// filling counts those who write to their places in open without the lock.
 	filling sync.WaitGroup
-	size    int                                          // at which it is full
-	buffer  *[packBytes + len(format.FrameBuffer{})]byte // under open, until that outgrows it
+	size    int // at which it is full
 	sizes   map[string]uint64
 	written map[string][]format.Extent // in no order
 	stats   Stats
@@ -57,7 +73,7 @@ type packer struct {
 }
 
 func newPacker(ctx context.Context, repo *Repo, codec format.Codec, newKey func() string) *packer {
-	p := &packer{repo: repo, codec: codec, size: min(packBytes, repo.Packs.Uploads().PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]format.Extent{}}
+	p := &packer{repo: repo, codec: codec, size: repo.Packs.PackSize(), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]format.Extent{}}
 	p.uploads, p.ctx = errgroup.WithContext(ctx)
 	p.uploads.SetLimit(parallelUploads)
 	return p
@@ -96,26 +112,28 @@ func (p *packer) addAs(key format.KeyID, content []byte) format.Ref {
 func (p *packer) reserve(ref *format.Ref) (place []byte, _ *keyring.Cipher, full bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.open) >= p.size {
+	if len(p.open.bytes) >= p.size {
 		p.flushLocked()
 	}
 	if p.key == "" {
-		p.buffer = packBuffers.Get()
-		p.key, p.open = p.newKey(), p.buffer[:0]
+		p.key, p.open = p.newKey(), borrowPack(0)
 		p.cipher = p.repo.Packs.Ring().Own(p.key)
 	}
-	start, length := len(p.open), int(ref.Length)
-	if start+length > cap(p.open) {
+	start, length := len(p.open.bytes), int(ref.Length)
+	if outgrown := p.open; start+length > cap(outgrown.bytes) {
 		p.filling.Wait()
+		p.open = borrowPack(start + length)
+		p.open.bytes = slices.Grow(append(p.open.bytes, outgrown.bytes...), length)
+		outgrown.release()
 	}
-	ref.Key, ref.Offset, p.open = p.key, uint64(start), slices.Grow(p.open, length)[:start+length]
+	ref.Key, ref.Offset, p.open.bytes = p.key, uint64(start), p.open.bytes[:start+length]
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
 	if p.allowed != nil && int64(p.stats.StoredBytes) > p.allowed.most {
 		p.overrun()
 	}
 	p.filling.Add(1)
-	return p.open[start:], p.cipher, len(p.open) >= p.size
+	return p.open.bytes[start:], p.cipher, len(p.open.bytes) >= p.size
 }
 
 // addManifest leaves it unencrypted: it holds nothing of the actor's, and collection, quotas and followers need no key for it.
@@ -135,16 +153,37 @@ func (p *packer) addRecord(v any) (format.Ref, error) {
 	return p.add(stored), nil
 }
 
-// flushLocked starts the open pack's upload. It returns when the link has room for that,
-// so one cut can fill the link, and many do not pile up packs in memory.
+// addWhole stores a pack of the spool as it is, under its own key. Unless the receiver of p.beside is fed the spool, it is given the pack too.
+func (p *packer) addWhole(whole format.Ref, fed bool) error {
+	pack := borrowPack(int(whole.Length))
+	pack.bytes = slices.Grow(pack.bytes, int(whole.Length))[:whole.Length]
+	if err := p.repo.Packs.ReadStored(p.ctx, whole, pack.bytes); err != nil {
+		pack.release()
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sizes[whole.Key] = whole.Length
+	p.stats.StoredBytes += whole.Length
+	p.sendLocked(whole.Key, pack, !fed)
+	return nil
+}
+
+// flushLocked starts the open pack's upload.
 func (p *packer) flushLocked() {
-	key, data, buffer := p.key, p.open, p.buffer
+	key := p.key
 	if key == "" {
 		return
 	}
 	p.filling.Wait()
-	p.key = ""
-	p.size = min(packBytes, p.repo.Packs.Uploads().PackSize())
+	p.key, p.size = "", p.repo.Packs.PackSize()
+	p.sendLocked(key, p.open, true)
+}
+
+// sendLocked starts a pack's upload, which releases its buffer. It returns when the link has room for that,
+// so one cut can fill the link, and many do not pile up packs in memory.
+func (p *packer) sendLocked(key string, pack packBuffer, beside bool) {
+	data := pack.bytes
 	var cond blob.Condition
 	if p.allowed != nil {
 		cond.Leave = p.allowed.mustLeave(int64(p.stats.StoredBytes))
@@ -153,10 +192,10 @@ func (p *packer) flushLocked() {
 	begin := sync.OnceFunc(func() { close(sending) })
 	p.uploads.Go(func() error {
 		defer begin()
-		defer packBuffers.Put(buffer)
+		defer pack.release()
 		var copying sync.WaitGroup
 		defer copying.Wait()
-		if p.beside != nil {
+		if beside && p.beside != nil {
 			copying.Go(func() { p.beside(p.ctx, key, data) })
 		}
 		err := p.repo.Packs.PutPack(p.ctx, key, data, cond, begin)
@@ -172,23 +211,26 @@ func (p *packer) flushLocked() {
 func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.key == "" || len(p.sizes) > 1 || len(p.open) >= limit {
+	if p.key == "" || len(p.sizes) > 1 || len(p.open.bytes) >= limit {
 		return "", nil
 	}
 	p.filling.Wait()
-	defer packBuffers.Put(p.buffer)
+	defer p.open.release()
 	key, p.key = p.key, ""
-	return key, slices.Clone(p.open)
+	return key, slices.Clone(p.open.bytes)
 }
 
 // flushOver starts the open pack's upload if it has more than so many bytes.
 func (p *packer) flushOver(size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.open) > size {
+	if len(p.open.bytes) > size {
 		p.flushLocked()
 	}
 }
+
+// ownPack returns the size beyond which a pack ends with its space. Memory is rewritten far sooner than files, and would leave their packs mostly dead.
+func (p *packer) ownPack() int { return max(p.repo.Packs.PackSize(), blob.UsualPack) / 2 }
 
 // finish returns once every pack is durable.
 func (p *packer) finish() error {

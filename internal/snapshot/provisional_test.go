@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -489,17 +490,23 @@ func TestAResumedWriterCommitsOnTheHeadAsItIsNow(t *testing.T) {
 
 // A commit takes a fresh cut or a spooled one. Its swap lands or not, while cuts go on and workers restart. The last one dies, or commits on.
 func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
-	carried := 0
+	carried, whole := 0, 0
 	defer func() {
-		if carried == 0 {
-			t.Error("no swap in doubt has carried its pack")
+		if carried == 0 || whole == 0 {
+			t.Errorf("%d swaps in doubt have carried their packs, and %d have named packs of the spool", carried, whole)
 		}
 	}()
-	for seed := range uint64(64) {
+	for seed := range uint64(96) {
 		p, random, fill := newPair(t), rand.New(rand.NewPCG(seed, 2)), uint64(2)
 		lands, dies, fresh, restarts := seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0
-		p.largeState, p.store.Groups = true, 24*int(seed>>5) // With groups, a swap carries a small pack.
+		p.largeState, p.store.Groups = true, 24*int(seed>>5&1) // With groups, a swap carries a small pack.
+		if seed >= 80 {
+			p.follower = p.all.NewCache("a", p.cacheDir, &tally{memory: 4 << 20, disk: 1 << 40})
+		}
 		change := func() {
+			if seed >= 64 && random.IntN(2) == 0 { // It leaves a dense pack.
+				p.write("files", 600*random.Uint64N(4), 600, 2*fill+1)
+			}
 			for range 6 {
 				fill++
 				p.write("m", random.Uint64N(512), 1+random.Uint64N([]uint64{8, 300}[seed>>4&1]), fill)
@@ -541,6 +548,9 @@ func TestCutsGoOnWhileASwapIsInDoubt(t *testing.T) {
 		}
 
 		u, uploaded := upload(), p.now.clone()
+		if slices.ContainsFunc(u.next.manifest.Reads(u.ref), format.IsSpooled) {
+			whole++
+		}
 		ctx, cancel := context.WithCancel(bg)
 		if !lands {
 			cancel()

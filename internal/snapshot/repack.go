@@ -63,8 +63,8 @@ func (p *packer) repack(x format.Index, deadPercent int) (relocation, error) {
 	work.SetLimit(max(parallelFrames, runtime.GOMAXPROCS(0)/2))
 	for _, name := range names {
 		p.repackSpace(&work, bySpace[name], deadPercent)
-		if len(bySpace[name])*format.FrameBytes > ownPack && work.Wait() == nil {
-			p.flushOver(ownPack)
+		if len(bySpace[name])*format.FrameBytes > p.ownPack() && work.Wait() == nil {
+			p.flushOver(p.ownPack())
 		}
 	}
 	if err := cmp.Or(work.Wait(), p.ctx.Err()); err != nil {

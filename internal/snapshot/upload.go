@@ -39,6 +39,8 @@ type Cut struct {
 	Defer bool
 	// Beside, if not nil, is given each pack while that is being stored. See [Cache.Add].
 	Beside func(ctx context.Context, key string, pack []byte)
+	// Fed says that its receiver has been sent the spool, and so needs none of that one's packs.
+	Fed bool
 }
 
 // Stats is what a generation cost.
@@ -106,9 +108,10 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
 
 // A Taking says how the newest provisional cut is stored.
 type Taking struct {
-	// Name and Beside are as in a [Cut].
+	// Name, Beside and Fed are as in a [Cut].
 	Name   string
 	Beside func(ctx context.Context, key string, pack []byte)
+	Fed    bool
 	// Hasty says that somebody waits for it.
 	Hasty bool
 }
@@ -127,7 +130,7 @@ func (w *Writer) TakeSpooled(how Taking) func(context.Context) (*Upload, error) 
 			w.taken = nil
 		}()
 		cut := from.cut
-		cut.Name, cut.Beside = how.Name, how.Beside
+		cut.Name, cut.Beside, cut.Fed = how.Name, how.Beside, how.Fed
 		for name := range from.index {
 			if !format.IsPatches(name) {
 				cut.Changes = append(cut.Changes, page.Change{Space: name})
@@ -178,6 +181,11 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		}
 		if how.hasty {
 			dead = w.deadPercent(p)
+		}
+		if len(lost) == 0 {
+			if err = w.storeDense(p, d, emptied, cut.Fed); err != nil {
+				return nil, err
+			}
 		}
 		moved, err = d.empty(p, emptied, dead)
 		return d, err
@@ -287,8 +295,8 @@ func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index,
 	for _, c := range cut.Changes {
 		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[format.PatchPrefix+c.Space], prints: w.prints[c.Space]}
 		p.addPages(&work, in, c.Written)
-		if c.Written.Len() > ownPack && work.Wait() == nil {
-			p.flushOver(ownPack)
+		if c.Written.Len() > uint64(p.ownPack()) && work.Wait() == nil {
+			p.flushOver(p.ownPack())
 		}
 	}
 	if err := work.Wait(); err != nil || p.ctx.Err() != nil {

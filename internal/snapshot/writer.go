@@ -114,7 +114,7 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 func (r *Repo) writerOn(cur heads.Tagged, ring *keyring.Ring, base *baseline) *Writer {
 	name := format.NewID()[:12]
 	prefix := fmt.Sprintf("%s%d-%s-", format.DataPrefix(cur.ID), cur.Epoch, name)
-	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
+	ledger := packLedger{issued: map[string]bool{}, whole: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
 	var sequence uint64
 	if last := cur.Latest().Cut; last.Epoch == cur.Epoch {
 		sequence = last.Sequence

@@ -236,6 +236,7 @@ func TestAHotActorFallsBackToItsGeneration(t *testing.T) {
 					must(t, errors.Join(err, f.Close()))
 				}
 			}
+			must(t, chaos.SpoilCuts(a.c.Node(follower), 64<<10))
 			a.c.Run("fault", "resume", follower)
 		},
 	} {

@@ -16,5 +16,6 @@ func (h *Host) SetBilledStore(billed bool) {
 		rates = billedRates
 	}
 	h.scheduler.SetRates(rates)
+	h.scheduler.FitLinks(billed)
 	h.replicas.SetBilledStore(billed)
 }

@@ -27,6 +27,7 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	var store func(context.Context) (*snapshot.Upload, error)
 	if s.Lent {
 		content := in.content(in.captured)
+		content.Fed = from.target == nil
 		content.Name, content.Beside, content.Defer = s.Label, beside, from.last == nil && beside == nil
 		backlog, _ := writer.Backlog()
 		ctx = in.client().Captured(from.ctx, sizeOf(content.Changes)+backlog.StoredBytes)
@@ -34,7 +35,7 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	} else {
 		hasty := s.Job != nil && s.Job.Purpose > save.Routine
 		ctx = in.client().Committing(ctx, func() bool { return hasty || in.submitted.Load() > 0 })
-		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Hasty: hasty})
+		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Fed: from.target == nil, Hasty: hasty})
 	}
 	in.uploadBegan = time.Now()
 	in.uploading.Store(true)

@@ -41,6 +41,9 @@ const (
 // Copies are admitted up to admitPercent of the spare room, and given up beyond keepPercent.
 const admitPercent, keepPercent = 80, 90
 
+// A spool of under one part in smallSpools of the largest is not asked. It would free little, and its actor would wait for the store.
+const smallSpools = 8
+
 // holdings has bytes by kind.
 type holdings [Needed]int64
 
@@ -172,11 +175,17 @@ func (l *Ledger) surplusLocked() (surplus []*Claim) {
 	b := l.last
 	excess := b.copies() - b.allowance(keepPercent)
 	crowded := excess >= b.own.below(Cut)+b.others.below(Cut)
+	var largestSpool int64
+	for c := range l.claims {
+		if c.kind == Spool {
+			largestSpool = max(largestSpool, c.held)
+		}
+	}
 	for _, c := range slices.SortedFunc(maps.Keys(l.claims), func(x, y *Claim) int { return cmp.Or(cmp.Compare(x.kind, y.kind), x.used.Compare(y.used)) }) {
 		if c.held == 0 || c.kind == Needed || c.pinnedLocked(time.Now()) {
 			continue
 		}
-		if c.kind == Spool && crowded || c.kind < Spool && excess > b.others.below(c.kind) {
+		if c.kind == Spool && crowded && c.held >= largestSpool/smallSpools || c.kind < Spool && excess > b.others.below(c.kind) {
 			surplus, excess, c.stale = append(surplus, c), excess-c.held, true
 		}
 	}

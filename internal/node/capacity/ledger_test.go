@@ -215,3 +215,14 @@ func TestCutsLieInMemoryWhileTheHostCanSpareIt(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallSpoolStaysBesideALargeOne(t *testing.T) {
+	onSmallDisk(t, func(r rig) {
+		l := New(r.dir, nil)
+		v, _ := r.join(l)
+		v.used = 32 * mib
+		large, small := r.keep(l, "large", Spool, 24), r.keep(l, "small", Spool, 1)
+		large.giveUp.do, small.giveUp.do = large.Remove, small.Remove
+		r.expect("small", l)
+	})
+}

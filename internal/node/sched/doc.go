@@ -49,6 +49,8 @@ const (
 	narrowest, widest, packsInWindow = 2 << 20, 64 << 20, 4
 	// Fetches may go wider: many restores come at once, and nothing small suffers.
 	widestFetch = 256 << 20
+	// A cloud's S3 takes under 100 MB/s in each request, so a fast link needs widestBilled to be full.
+	widestBilled = 256 << 20
 	// A window shrinks when transfers take this much longer than the quickest, and than their bytes need at streamRate.
 	uploadDelay, fetchDelay = 100 * time.Millisecond, time.Second
 	// A longer queue than takeoverDelay would endanger a lease.

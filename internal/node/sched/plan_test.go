@@ -358,8 +358,8 @@ func TestAllAreSavedSoonAfterAnOutageOfTheStore(t *testing.T) {
 	w.down = false
 	w.run(time.Minute)
 	w.forget()
-	if w.run(10 * time.Second); w.oldestOf("idle", "typical") > time.Second || w.window.PackSize() < 8<<20 {
-		t.Errorf("packs of %d bytes; %v", w.window.PackSize(), w)
+	if w.run(10 * time.Second); w.oldestOf("idle", "typical") > time.Second || w.window.Uplink().Window < 32<<20 {
+		t.Errorf("a window of %d bytes; %v", w.window.Uplink().Window, w)
 	}
 }
 

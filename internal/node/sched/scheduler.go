@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A Scheduler is a node's [Plan] and links in real time. Goroutines may share it.
@@ -49,6 +51,17 @@ func (s *Scheduler) Restoring() (done func()) {
 
 // SetRates is [Plan.SetRates].
 func (s *Scheduler) SetRates(r Rates) { s.update(func(time.Time) { s.plan.SetRates(r) }) }
+
+// FitLinks sizes the windows and the packs of uploads for a store that bills each request, or for one that does not.
+// A takeover's packs stay small, as it is rare and waits for the last.
+func (s *Scheduler) FitLinks(billed bool) {
+	window, pack := widest, blob.UsualPack
+	if billed {
+		window, pack = widestBilled, blob.LargestPack
+	}
+	s.Uploads.update(func() { s.Uploads.window.Fit(window, pack) })
+	s.Takeovers.update(func() { s.Takeovers.window.Fit(window, blob.UsualPack) })
+}
 
 // Rates returns those of the plan.
 func (s *Scheduler) Rates() Rates {

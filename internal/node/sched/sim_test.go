@@ -193,7 +193,7 @@ func (w *world) upload(bytes int, rank ranker, done func(ok bool)) {
 	}
 	more = func() {
 		for bytes > 0 && flying < 8 && !failed {
-			size := min(bytes, w.window.PackSize(), 4<<20)
+			size := min(bytes, w.window.PackSize())
 			bytes, flying = bytes-size, flying+1
 			try(size, 1)
 		}

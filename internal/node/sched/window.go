@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A Rank says which transfers go first.
@@ -37,6 +39,8 @@ type Window struct {
 	// delay is the queueing that it aims at.
 	delay        time.Duration
 	size, widest float64
+	// largestPack bounds [Window.PackSize].
+	largestPack int
 	// quickest is the store's own latency, and usual a running average with the queueing.
 	quickest, usual time.Duration
 	flying          [ranks]int
@@ -44,19 +48,30 @@ type Window struct {
 }
 
 // NewUploads returns a window that keeps commits quick.
-func NewUploads() *Window { return &Window{delay: uploadDelay, size: widest, widest: widest} }
+func NewUploads() *Window {
+	return &Window{delay: uploadDelay, size: widest, widest: widest, largestPack: blob.UsualPack}
+}
 
 // NewTakeovers returns a window for followers' cuts, whose actors are unheard until those are stored. It gives way later than that of routine uploads.
-func NewTakeovers() *Window { return &Window{delay: takeoverDelay, size: widest, widest: widest} }
+func NewTakeovers() *Window {
+	return &Window{delay: takeoverDelay, size: widest, widest: widest, largestPack: blob.UsualPack}
+}
 
 // NewFetches returns a window that keeps fetches from timing out.
-func NewFetches() *Window { return &Window{delay: fetchDelay, size: widestFetch, widest: widestFetch} }
+func NewFetches() *Window {
+	return &Window{delay: fetchDelay, size: widestFetch, widest: widestFetch, largestPack: blob.UsualPack}
+}
 
 // Uplink describes the window to a [Plan].
 func (w *Window) Uplink() Uplink { return Uplink{Window: int(w.size), Full: len(w.waiting[Small]) > 0} }
 
 // PackSize returns the size at which a pack should be sent. A single larger one would fill a narrow link's queue.
-func (w *Window) PackSize() int { return int(w.size) / packsInWindow }
+func (w *Window) PackSize() int { return min(int(w.size)/packsInWindow, w.largestPack) }
+
+// Fit sets the bounds of a window for uploads.
+func (w *Window) Fit(widest, largestPack int) {
+	w.size, w.widest, w.largestPack = min(w.size, float64(widest)), float64(widest), largestPack
+}
 
 // Grace returns how much longer than on an idle store a transfer may take before it counts as lost.
 func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }

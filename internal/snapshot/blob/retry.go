@@ -28,11 +28,14 @@ const (
 	Broken            // it failed otherwise, or was called off
 )
 
+// A pack is full at UsualPack bytes, or less on a narrow link. Where each request is billed, it may have LargestPack.
+const UsualPack, LargestPack = 4 << 20, 32 << 20
+
 // A Link decides when transfers in one direction may start.
 type Link interface {
 	// Enter returns once so many bytes may be moved, with the extra time that they should be given.
 	Enter(ctx context.Context, size int) (grace time.Duration, leave func(Result), err error)
-	// PackSize returns the most that one upload should carry at present.
+	// PackSize returns the most that one upload should carry at present, which is never more than [LargestPack].
 	PackSize() int
 }
 
@@ -45,7 +48,7 @@ func (direct) Enter(context.Context, int) (time.Duration, func(Result), error) {
 	return 0, func(Result) {}, nil
 }
 
-func (direct) PackSize() int { return 1 << 30 }
+func (direct) PackSize() int { return UsualPack }
 
 // Definite reports whether err, which may be nil, is the store's answer to a call.
 func Definite(err error) bool {

@@ -3,10 +3,8 @@ package blob
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -41,6 +39,7 @@ type bucket struct {
 	usualCommit atomic.Int64 // likewise
 	usualSwap   atomic.Int64 // likewise
 	room        roomNews
+	sums        checksums
 	identity    identity
 	alerts      atomic.Uint64
 	streams     atomic.Bool // the store has said that it takes commit streams
@@ -164,13 +163,7 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 	body := &revocable{r: bytes.NewReader(data)}
 	defer body.revoke()
 	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
-	// MD5 is the one checksum that every S3 service verifies. Ours also takes one that costs a twentieth.
-	if b.groups() > 0 {
-		in.ChecksumCRC32C = new(crc32cOf(data))
-	} else {
-		sum := md5.Sum(data)
-		in.ContentMD5 = new(base64.StdEncoding.EncodeToString(sum[:]))
-	}
+	trial := b.sums.add(in, data, b.groups() > 0, ctx.Value(immutableKey{}) != nil)
 	if cond.Absent {
 		in.IfNoneMatch = aws.String("*")
 	}
@@ -187,6 +180,9 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 	}
 	err = e.call(ctx, "put", key, func(c *s3.Client) error {
 		out, err = c.PutObject(ctx, in, options...)
+		if trial {
+			b.sums.learn(in, out, err)
+		}
 		return err
 	})
 	switch {

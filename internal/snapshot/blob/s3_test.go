@@ -182,3 +182,39 @@ func TestCredentialsComeFromTheChain(t *testing.T) {
 	signs("", "session session-token")
 	signs("fixed", "fixed ")
 }
+
+func TestOnlyAServiceThatVerifiesCRC32CIsSparedMD5(t *testing.T) {
+	const crcHeader = "X-Amz-Checksum-Crc32c"
+	for does, want := range map[string]string{"verifies": "both crc crc", "ignores": "both md5 md5", "refuses": "both md5 md5 md5", "is busy": "both both crc crc"} {
+		var mu sync.Mutex
+		var sent []string
+		s := bucketOn(t, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			mu.Lock()
+			defer mu.Unlock()
+			crc, md5 := r.Header.Get(crcHeader), r.Header.Get("Content-MD5")
+			sent = append(sent, map[[2]bool]string{{true, true}: "both", {true, false}: "crc", {false, true}: "md5"}[[2]bool{crc != "", md5 != ""}])
+			switch {
+			case does == "refuses" && crc != "":
+				w.WriteHeader(http.StatusNotImplemented)
+			case does == "is busy" && len(sent) == 1:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			case does != "ignores":
+				w.Header().Set(crcHeader, crc)
+			}
+		})
+		for range 3 {
+			if err := blob.Retry(blob.Immutable(t.Context()), 0, func(ctx context.Context) error {
+				_, err := s.Put(ctx, "key", make([]byte, blob.MinDirect), blob.Condition{})
+				return err
+			}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		mu.Lock()
+		if got := strings.Join(sent, " "); got != want {
+			t.Errorf("a service that %s was sent %s", does, got)
+		}
+		mu.Unlock()
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/stet-run/stet/internal/base/statefile"
-	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
@@ -48,7 +47,7 @@ func (ps *Store) WithSpool(s *Spool) *Store {
 // Spooling returns a store whose PutPack writes to the spool in place of the bucket, and then calls written.
 func (ps *Store) Spooling(written func(key string)) *Store {
 	with := *ps
-	with.spooled, with.uploads = written, blob.Direct
+	with.spooled = written
 	return &with
 }
 

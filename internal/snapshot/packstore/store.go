@@ -68,6 +68,15 @@ func (ps *Store) Bucket() blob.Store { return ps.store }
 // Uploads returns the link on which packs wait to be sent.
 func (ps *Store) Uploads() blob.Link { return ps.uploads }
 
+// PackSize returns the size at which a pack is full at present. A follower is sent a spool's pack only once that is full,
+// so those are smaller, but still worth a request of their own.
+func (ps *Store) PackSize() int {
+	if ps.spooled != nil {
+		return max(blob.UsualPack, ps.uploads.PackSize()/2)
+	}
+	return ps.uploads.PackSize()
+}
+
 // Missing returns those of the keys that the store lacks, or has noted as lost.
 func (ps *Store) Missing(ctx context.Context, keys []string) (map[string]bool, error) {
 	if len(keys) == 0 {
@@ -110,13 +119,14 @@ func Lost(err error) bool {
 // Read returns the content of what ref names, decrypted. It lies in buffer, which must have room for the length of ref.
 func (ps *Store) Read(ctx context.Context, ref format.Ref, buffer []byte) ([]byte, error) {
 	stored := buffer[:ref.Length]
-	if err := ps.readStored(ctx, ref, stored); err != nil {
+	if err := ps.ReadStored(ctx, ref, stored); err != nil {
 		return nil, err
 	}
 	return (&decrypter{ring: ps.ring}).open(nil, ref, stored)
 }
 
-func (ps *Store) readStored(ctx context.Context, ref format.Ref, stored []byte) error {
+// ReadStored fills stored with the verified bytes that ref names.
+func (ps *Store) ReadStored(ctx context.Context, ref format.Ref, stored []byte) error {
 	return ps.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.Verify(stored) })
 }
 
@@ -129,7 +139,7 @@ func (ps *Store) Record(ctx context.Context, ref format.Ref, v any) error {
 		return nil
 	}
 	stored := make([]byte, ref.Length)
-	if err := ps.readStored(ctx, ref, stored); err != nil {
+	if err := ps.ReadStored(ctx, ref, stored); err != nil {
 		return err
 	}
 	if ps.cache != "" && (ps.received == nil || !ps.received.has(ref.Key)) {

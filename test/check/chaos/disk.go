@@ -10,9 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -96,6 +98,41 @@ func spoil(random *rand.Rand, dir string) error {
 		}
 	}
 	return nil
+}
+
+// SpoilCuts alters a byte in every so many of the cuts that a worker keeps in memory.
+func SpoilCuts(worker local.NodeInfo, every int64) (err error) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", worker.Pid))
+	for _, path := range descriptors {
+		if target, _ := os.Readlink(path); strings.HasPrefix(target, "/memfd:stet-cuts") {
+			err = errors.Join(err, spoilData(path, every))
+		}
+	}
+	return err
+}
+
+// spoilData leaves a file's holes alone. The file may have gone.
+func spoilData(path string, every int64) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	for at, b := int64(0), []byte{0}; ; at += every {
+		if at, err = f.Seek(at, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			return nil
+		} else if err == nil {
+			_, err = f.ReadAt(b, at)
+		}
+		if b[0]++; err == nil {
+			_, err = f.WriteAt(b, at)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func filesBelow(dir string) (files []string) {

@@ -2,12 +2,14 @@ package chaos
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/test/check/history"
 	"github.com/stet-run/stet/test/check/record"
 )
@@ -206,9 +208,15 @@ func hotStoreFailsFirst(s *scene) {
 // hotSpoiltCut damages the follower's cut and mirror as the owner dies.
 func hotSpoiltCut(s *scene) {
 	_, owner, follower := s.ahead()
-	damage := func() error { return spoil(s.Rand, filepath.Join(s.c.disk(follower), "warm")) }
-	if s.IntN(2) == 0 {
-		damage = func() error { return flip(s.Rand, filepath.Join(s.c.disk(follower), "warm"), 3) }
+	damage := func() error {
+		node, err := local.Describe(s.c.dir, follower)
+		if err != nil {
+			return err
+		}
+		if s.IntN(2) == 0 {
+			return errors.Join(flip(s.Rand, filepath.Join(node.Disk, "warm"), 3), SpoilCuts(node, 1<<30))
+		}
+		return errors.Join(spoil(s.Rand, filepath.Join(node.Disk, "warm")), SpoilCuts(node, 1<<20))
 	}
 	s.inflict(history.Fault{Kind: history.Spoil, Node: follower}, damage, func() error { return nil })
 	s.fail("kill", owner)
