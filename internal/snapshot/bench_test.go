@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -223,4 +225,32 @@ func BenchmarkScattered(b *testing.B) {
 			})
 		}
 	}
+}
+
+// A sink is a store that forgets packs.
+type sink struct{ blob.Store }
+
+func (sink) Put(context.Context, string, []byte, blob.Condition) (string, error) { return "", nil }
+
+// BenchmarkStoringAFollowersCut has the follower's own work for the cut of an actor that rewrites runs of four pages. It sends nothing.
+func BenchmarkStoringAFollowersCut(b *testing.B) {
+	const size = 64 << 10
+	p, random := newPair(b), rand.New(rand.NewPCG(1, 2))
+	p.follower = NewRepo(sink{p.store}).NewCache("a", p.cacheDir, &tally{memory: 4 << 30})
+	for cut := range uint64(12) {
+		for range size / 10 {
+			p.write("m", random.Uint64N(size), 4, 4*cut+2)
+		}
+		p.deliver(p.spoolCut())
+	}
+	cut := p.claim()
+	var stats Stats
+	for b.Loop() {
+		var err error
+		_, stats, err = p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
+		must(b, err)
+	}
+	b.SetBytes(int64(stats.StoredBytes))
+	b.ReportMetric(float64(stats.StoredBytes)/1e6, "MB-stored")
+	b.ReportMetric(float64(p.follower.Spooled())/1e6, "MB-spooled")
 }

@@ -121,7 +121,7 @@ func TestACutOverflowsFromMemoryToTheDisk(t *testing.T) {
 		t.Errorf("the disk had %d bytes, and then %d of %d; %+v is left", onDisk, all, p.follower.Spooled(), left)
 	}
 	left = tally{}
-	if err := p.follower.Add("data/a/1-w-s1", []byte{1}); !errors.Is(err, packstore.ErrNoRoom) {
+	if err := p.follower.Add("data/a/1-w-s-1", []byte{1}); !errors.Is(err, packstore.ErrNoRoom) {
 		t.Errorf("a pack that fits nowhere gives %v", err)
 	}
 	p.takeOver()

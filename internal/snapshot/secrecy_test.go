@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -142,4 +143,19 @@ func TestCompactionEncryptsWhatWasStoredBeforeTheFirstKey(t *testing.T) {
 	if p.Wasteful() {
 		t.Error("compaction has no end")
 	}
+}
+
+// A fork inherits a few keys for each series.
+func TestASpoolsPacksAreOneSeriesOfKeysAndOpenInTheStore(t *testing.T) {
+	p, _ := encryptedPair(t)
+	p.write("files", 0, burstPages, 3)
+	var series []string
+	for _, whole := range p.spoolCut().Packs {
+		series = append(series, strings.TrimRight(whole.Key, "0123456789"))
+	}
+	if len(series) < 3 || len(slices.Compact(series)) != 1 || !strings.HasSuffix(series[0], "-") {
+		t.Errorf("the packs are of the series %q", series)
+	}
+	p.commitToFollower()
+	must(t, differs(p.all.WithRing(p.repo.Packs.Ring()), p.Head().Latest().Manifest, p.now))
 }

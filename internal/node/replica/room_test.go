@@ -85,7 +85,7 @@ func TestACopyThatGivesWayKeepsItsCut(t *testing.T) {
 
 func TestAFollowerWithNoRoomAtAllTakesNoCut(t *testing.T) {
 	s := New(t.Context(), Config{Dir: t.TempDir(), Repo: snapshot.NewRepo(nil), Ledger: capacity.New("/proc", nil)})
-	if err := s.TakePack("a", "data/a/1-w-s1", make([]byte, 1)); !errors.Is(err, packstore.ErrNoRoom) {
+	if err := s.TakePack("a", "data/a/1-w-s-1", make([]byte, 1)); !errors.Is(err, packstore.ErrNoRoom) {
 		t.Errorf("it gives %v", err)
 	}
 }

@@ -21,6 +21,9 @@ import (
 
 const targetPath, followerPath, hostFilePath = "/packs/", "/provisional/", "/host-files/"
 
+// zoneHeader has the sender's zone, escaped.
+const zoneHeader = "Stet-Zone"
+
 // maxPack is the largest pack that a worker takes from another.
 const maxPack = 64 << 20
 
@@ -31,15 +34,18 @@ type Beside = func(ctx context.Context, key string, pack []byte)
 type Sender struct {
 	// Calls notices a dead peer quickly. Bulk carries what followers are sent.
 	Calls, Bulk *http.Client
+	// Zone is the worker's own, or empty.
+	Zone string
 }
 
 // put sends a worker so many bytes, and returns its answer.
-func put(ctx context.Context, client *http.Client, address, path string, body io.Reader, size int64) ([]byte, error) {
+func (s *Sender) put(ctx context.Context, client *http.Client, address, path string, body io.Reader, size int64) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+address+path, body)
 	if err != nil {
 		return nil, err
 	}
 	req.ContentLength = size
+	req.Header.Set(zoneHeader, url.QueryEscape(s.Zone))
 	res, err := client.Do(req)
 	if err != nil {
 		return nil, err
@@ -62,19 +68,19 @@ type Follower struct {
 func (s *Sender) Follower(address, id string) Follower { return Follower{s, address, id} }
 
 func (f Follower) putPack(ctx context.Context, key string, pack io.Reader, size int64) error {
-	_, err := put(ctx, f.sender.Bulk, f.address, followerPath+f.id+"/"+url.PathEscape(key), pack, size)
+	_, err := f.sender.put(ctx, f.sender.Bulk, f.address, followerPath+f.id+"/"+url.PathEscape(key), pack, size)
 	return err
 }
 
 func (f Follower) putHostFile(ctx context.Context, hash string, content io.Reader, size int64) error {
-	_, err := put(ctx, f.sender.Bulk, f.address, hostFilePath+hash, content, size)
+	_, err := f.sender.put(ctx, f.sender.Bulk, f.address, hostFilePath+hash, content, size)
 	return err
 }
 
 func (f Follower) offer(ctx context.Context, o *snapshot.Offer) (missing []string, _ error) {
 	body, err := json.Marshal(o)
 	if err == nil {
-		body, err = put(ctx, f.sender.Calls, f.address, followerPath+f.id, bytes.NewReader(body), int64(len(body)))
+		body, err = f.sender.put(ctx, f.sender.Calls, f.address, followerPath+f.id, bytes.NewReader(body), int64(len(body)))
 	}
 	if err == nil {
 		err = json.Unmarshal(body, &missing)
@@ -93,7 +99,7 @@ func (s *Sender) ToTarget(address, id string) Beside {
 			return
 		}
 		defer pace.end(len(pack))
-		if _, err := put(ctx, s.Calls, address, targetPath+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
+		if _, err := s.put(ctx, s.Calls, address, targetPath+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
 			slog.Debug("send a pack to a move's target", "actor", id, "error", err)
 		}
 	}

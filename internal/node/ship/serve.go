@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
+	"sync/atomic"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/pool"
@@ -27,6 +29,9 @@ type Server struct {
 	Mux *http.ServeMux
 	// Guard runs each write to the disk. It may refuse that write, or return before it has ended.
 	Guard func(write func() error) error
+	// Zone is the worker's own, and Crossed counts the bytes that it is sent from any other.
+	Zone    string
+	Crossed *atomic.Uint64
 }
 
 // ServeMoves takes the packs of actors that are about to move here, and lends each to add.
@@ -64,6 +69,9 @@ type handler = func(http.ResponseWriter, *http.Request) error
 
 func (s Server) handle(path string, serve handler) {
 	s.Mux.Handle("PUT "+path, rpc.Only(http.HandlerFunc(func(rw http.ResponseWriter, req *http.Request) {
+		if from := req.Header.Get(zoneHeader); from != "" && from != url.QueryEscape(s.Zone) {
+			s.Crossed.Add(uint64(max(req.ContentLength, 0)))
+		}
 		if err := serve(rw, req); err != nil {
 			http.Error(rw, err.Error(), http.StatusInternalServerError)
 		}

@@ -40,7 +40,7 @@ type lives struct {
 
 func newLives(w *worker) *lives {
 	l := &lives{
-		worker: w, storm: newStorm(), peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
+		worker: w, storm: newStorm(), peers: newPeers(w.Identity, w.Zone), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
 	l.node.Room, l.node.DiskRoom = l.room, func() int64 { return w.host.DiskForRestores() }

@@ -43,6 +43,7 @@ var (
 	storeAwayMetric = monitor.New("stet_worker_store_unreachable", "1 if the worker's last read of the store failed.")
 	stalledMetric   = monitor.New("stet_worker_disk_stalled_seconds", "For how long its disk has finished no write; 0 under 5 s.")
 	expiryMetric    = monitor.New("stet_worker_certificate_expiry_timestamp_seconds", "When its certificate ends, unless it is renewed.")
+	crossedMetric   = monitor.New("stet_worker_cross_zone_bytes_total", "Bytes of cuts and moves that workers of other zones have sent it.")
 	freeMetric      = monitor.New("stet_worker_memory_free_bytes", "Memory left for further actors.")
 )
 
@@ -57,6 +58,7 @@ func (w statusService) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
 	report(stalledMetric, w.health.Load().stalled.Seconds())
 	report(expiryMetric, float64(w.Identity.Expires().Unix()))
+	report(crossedMetric, float64(w.crossed.Load()))
 	report(freeMetric, float64(w.memory.Load().free))
 	w.mu.Lock()
 	census := w.lives.node.Census()

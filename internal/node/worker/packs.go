@@ -74,7 +74,7 @@ func (l *lives) setFollowers(addresses map[string]string) {
 
 // servePacks adds to mux all that takes packs from other workers.
 func (w *worker) servePacks(mux *http.ServeMux) {
-	server := ship.Server{Mux: mux, Guard: w.whileHealthy}
+	server := ship.Server{Mux: mux, Guard: w.whileHealthy, Zone: w.Zone, Crossed: &w.crossed}
 	server.ServeMoves(w.host.AddPack)
 	if host := w.actors(); host != nil {
 		server.ServeFollower(host.Replicas())

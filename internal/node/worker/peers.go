@@ -38,10 +38,10 @@ type peers struct {
 	keys *sync.Map
 }
 
-func newPeers(id *pki.Identity) peers {
+func newPeers(id *pki.Identity, zone string) peers {
 	transport := rpc.NewTransport(id, pki.Worker)
 	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
-	return peers{&ship.Sender{Calls: &http.Client{Transport: transport}, Bulk: &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}}, &sync.Map{}}
+	return peers{&ship.Sender{Calls: &http.Client{Transport: transport}, Bulk: &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}, Zone: zone}, &sync.Map{}}
 }
 
 func (p peers) at(address string) stetv1connect.WorkerServiceClient {

@@ -125,6 +125,8 @@ type worker struct {
 	memory    atomic.Pointer[memory]
 	health    atomic.Pointer[health]
 	storeAway atomic.Bool
+	// crossed counts the bytes that workers of other zones have sent.
+	crossed atomic.Uint64
 	// billedStore is as the leader has last said.
 	billedStore atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.

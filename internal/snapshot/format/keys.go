@@ -48,8 +48,8 @@ const HeadPrefix, DataRoot = "heads/", "data/"
 // DataPrefix begins the keys of an actor's packs and seed.
 func DataPrefix(id string) string { return DataRoot + id + "/" }
 
-// SpooledMark precedes the serial in the key of a pack that was made for a provisional cut.
-const SpooledMark = "s"
+// SpooledMark precedes the serial in the key of a pack that was made for a provisional cut. Its dash makes those packs one series in package keyring.
+const SpooledMark = "s-"
 
 // IsSpooled reports whether a pack's key has the [SpooledMark].
 func IsSpooled(key string) bool { return strings.Contains(path.Base(key), "-"+SpooledMark) }
