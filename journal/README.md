@@ -14,6 +14,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Encrypting snapshots](encryption.md)
 - [Export and import](export.md)
 - [Outbound rules by host name](outbound-by-name.md)
+- [Secrets that stay outside actors](secrets.md)
 - [A record to bill from](usage-feed.md)
 - [An instance's life as a state machine](instance-life.md)
 - [Saving as a state machine](save-machine.md)

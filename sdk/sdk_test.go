@@ -20,6 +20,7 @@ func TestPackagesAndTheirManuals(t *testing.T) {
 	u.Run("update", "prepared", "--shared")
 	t.Run("busybox", func(t *testing.T) { t.Parallel(); testOnBusyBox(t, u) })
 	t.Run("templates", func(t *testing.T) { t.Parallel(); testTemplates(t, u) })
+	t.Run("secrets", func(t *testing.T) { t.Parallel(); testSecrets(t, u) })
 	t.Run("exports", func(t *testing.T) { t.Parallel(); testExports(t, u) })
 	t.Run("pause", func(t *testing.T) { t.Parallel(); testAPauseUnderAnOldLeaderKeepsTheTimeout(t, u) })
 	for name, args := range map[string][]string{

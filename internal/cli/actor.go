@@ -58,6 +58,7 @@ type actorView struct {
 	Labels  map[string]string `json:"labels"`
 	// Outbound is null if the actor may reach all that its worker allows.
 	Outbound []string `json:"outbound"`
+	Inject   []string `json:"inject,omitempty"`
 	Shared   bool     `json:"shared"`
 }
 
@@ -110,6 +111,7 @@ func newActor(m *v1.Actor) actorView {
 	if m.GetExpires() != nil {
 		a.Expires = m.Expires.AsTime()
 	}
+	a.Inject = spec.GetInject().GetRules()
 	if spec.GetOutbound() != nil {
 		a.Outbound = append([]string{}, spec.Outbound.Allow...)
 	}

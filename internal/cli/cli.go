@@ -75,7 +75,7 @@ Without it, STET_API_KEY, STET_API_URL and STET_CA, as 'stet token create' print
 			root.AddCommand(c)
 		}
 	}
-	add("Actors", a.run(), a.ls(), a.inspect(), a.wait(), a.exec(), a.command(), a.image(), a.template(), a.cp(), a.logs(), a.events(), a.feed(), a.publish(), a.update(), a.restart(), a.move(), a.rm())
+	add("Actors", a.run(), a.ls(), a.inspect(), a.wait(), a.exec(), a.command(), a.image(), a.template(), a.secret(), a.cp(), a.logs(), a.events(), a.feed(), a.publish(), a.update(), a.restart(), a.move(), a.rm())
 	add("Saved states", a.checkpoint(), a.history(), a.suspend(), a.resume(), a.fork(), a.rollback(), a.export(), a.importActor(), a.fsck())
 	add("A cluster on this machine", a.up(), a.down(), a.fault())
 	add("Clusters", append(a.roles(), a.init(), a.issue(), a.revoke(), a.key(), a.token(), a.quota(), a.node(), a.status(), a.s3())...)

@@ -55,6 +55,7 @@ func (a *app) fork() *cobra.Command {
 	limits.add(cmd)
 	cmd.Flags().StringArrayVarP(&req.Env, "env", "e", nil, "set `NAME=VALUE` for the copy's later commands, or pass on NAME from this environment")
 	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that the copy may reach, or none (default: those of NAME)")
+	injectFlag{&req.Inject}.addTo(cmd, "; or none (default: the rules of NAME)")
 	cmd.Flags().StringVar(&req.Node, "node", "", "the worker to start on")
 	// ForkRequest.suspended says what this gains, and why it is off.
 	cmd.Flags().BoolVar(&req.Suspended, "suspended", false, "do not run the copy: keep it for later forks")

@@ -97,6 +97,9 @@ func (a actorView) writeControls(w io.Writer) {
 	if a.Outbound != nil {
 		row(w, "Outbound:", cmp.Or(strings.Join(a.Outbound, ", "), "none"))
 	}
+	for _, rule := range a.Inject {
+		row(w, "Inject:", rule)
+	}
 	if !a.Expires.IsZero() {
 		row(w, "Expires:", a.Expires.Local().Format(time.DateTime))
 	}

@@ -27,6 +27,7 @@ func (a *app) run() *cobra.Command {
 		template     string
 		entrypoint   *string
 		outbound     []string
+		inject       *v1.Inject
 		chosen       bool // the interval
 		memory, disk = config.Size(spec.DefaultMemory), config.Size(spec.DefaultDisk)
 	)
@@ -70,7 +71,7 @@ func (a *app) run() *cobra.Command {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: int64(memory), DiskBytes: s.Disk, Image: s.Image, Template: template,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies, DurableConnections: s.DurableConnections,
-				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
+				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels, Inject: inject,
 			}
 			if s.Outbound != nil {
 				m.Outbound = &v1.Outbound{Allow: s.Outbound.Rules()}
@@ -125,6 +126,7 @@ func (a *app) run() *cobra.Command {
 	f.BoolVar(&s.SuspendAtExpiry, "suspend-at-expiry", false, "at the end of its lifetime, suspend it instead")
 	f.VarP(labelFlag{&s.Labels}, "label", "l", "label it")
 	f.StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach, or none (default: all that its worker allows)")
+	injectFlag{&inject}.addTo(cmd, "")
 	f.Var(&disk, "disk", "size of its disk")
 	f.StringVar(&s.Image, "image", "", "a registry `reference`, OCI layout, archive or id of an image, in place of the host's system directories")
 	f.StringVar(&template, "template", "", "the `NAME[:TAG]` of a template, in place of an image")

@@ -58,7 +58,7 @@ func (a *app) update() *cobra.Command {
 				return err
 			}
 			if proto.Size(&req) == 0 {
-				return usageError(cmd, errors.New("nothing to change: give --memory, --cpus, --outbound, --label, --lifetime or --shared"))
+				return usageError(cmd, errors.New("nothing to change: give --memory, --cpus, --outbound, --inject, --label, --lifetime or --shared"))
 			}
 			return nil
 		},
@@ -70,6 +70,7 @@ func (a *app) update() *cobra.Command {
 	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove it this long from now; 0 lets it live on")
 	limits.add(cmd)
 	cmd.Flags().StringSliceVar(&outbound, "outbound", nil, "all the `hosts` and ranges that it may reach from now on, or none; 0.0.0.0/0 allows all")
+	injectFlag{&req.Inject}.addTo(cmd, "; these replace its rules, and none removes them")
 	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "set a label")
 	cmd.Flags().StringArrayVar(&req.RemoveLabels, "remove-label", nil, "remove the label with this `KEY`")
 	// Sharing lets every tenant start from one prepared actor; the time that saves was not measured. It is off because

@@ -26,7 +26,7 @@ func TestProtocol(t *testing.T) {
 			"move": testMove, "timeout": testPauseAtTimeout, "snapshot": testSnapshot, "owner": testAccess, "bad": testBadInput,
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
 			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
-			"build": testTemplateBuilds, "image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort,
+			"build": testTemplateBuilds, "image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort, "keys": testSecretsAndRules,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}

@@ -74,7 +74,7 @@ func runShell(t *testing.T, c *localtest.Cluster, program string) {
 func TestShellExamples(t *testing.T) {
 	c := localtest.Start(t)
 	t.Run("docs", func(t *testing.T) {
-		for _, page := range []string{"states", "commands", "images", "monitoring"} {
+		for _, page := range []string{"states", "commands", "images", "monitoring", "secrets"} {
 			t.Run(page, func(t *testing.T) {
 				t.Parallel()
 				runShell(t, c, Examples(Page(t, root+"docs/"+page+".md"), "bash"))

@@ -66,7 +66,9 @@ type Spec struct {
 	SuspendAtExpiry bool              `protobuf:"varint,50,opt,name=suspend_at_expiry,json=suspendAtExpiry,proto3" json:"suspend_at_expiry,omitempty"`
 	Labels          map[string]string `protobuf:"bytes,23,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// If set, it narrows what the actor may reach.
-	Outbound      *Outbound `protobuf:"bytes,24,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	Outbound *Outbound `protobuf:"bytes,24,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	// The headers that egress nodes set in its HTTPS requests.
+	Inject        *Inject `protobuf:"bytes,163,opt,name=inject,proto3" json:"inject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,58 @@ func (x *Spec) GetOutbound() *Outbound {
 	return nil
 }
 
+func (x *Spec) GetInject() *Inject {
+	if x != nil {
+		return x.Inject
+	}
+	return nil
+}
+
+type Inject struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is HOST=HEADER: TEXT. In the text, ${NAME} stands for one of the tenant's secrets (see SecretService).
+	Rules         []string `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inject) Reset() {
+	*x = Inject{}
+	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inject) ProtoMessage() {}
+
+func (x *Inject) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inject.ProtoReflect.Descriptor instead.
+func (*Inject) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Inject) GetRules() []string {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 type Outbound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All the IPv4 addresses, ranges and host names that may be reached. With none, DNS is refused too.
@@ -238,7 +292,7 @@ type Outbound struct {
 
 func (x *Outbound) Reset() {
 	*x = Outbound{}
-	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	mi := &file_stet_v1_stet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +304,7 @@ func (x *Outbound) String() string {
 func (*Outbound) ProtoMessage() {}
 
 func (x *Outbound) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	mi := &file_stet_v1_stet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +317,7 @@ func (x *Outbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outbound.ProtoReflect.Descriptor instead.
 func (*Outbound) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{1}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Outbound) GetAllow() []string {
@@ -330,7 +384,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_stet_v1_stet_proto_msgTypes[2]
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +396,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[2]
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +409,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{2}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Actor) GetId() string {
@@ -562,7 +616,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +628,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +641,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Loss) GetTime() *timestamppb.Timestamp {
@@ -639,7 +693,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +705,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +718,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Usage) GetMemoryBytes() int64 {
@@ -742,7 +796,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +808,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +821,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunRequest) GetSpec() *Spec {
@@ -805,7 +859,7 @@ type RunArchiveRequest struct {
 
 func (x *RunArchiveRequest) Reset() {
 	*x = RunArchiveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +871,7 @@ func (x *RunArchiveRequest) String() string {
 func (*RunArchiveRequest) ProtoMessage() {}
 
 func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +884,7 @@ func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RunArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunArchiveRequest) GetRun() *RunRequest {
@@ -863,7 +917,7 @@ type RunResponse struct {
 
 func (x *RunResponse) Reset() {
 	*x = RunResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +929,7 @@ func (x *RunResponse) String() string {
 func (*RunResponse) ProtoMessage() {}
 
 func (x *RunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +942,7 @@ func (x *RunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResponse.ProtoReflect.Descriptor instead.
 func (*RunResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunResponse) GetActor() *Actor {
@@ -911,7 +965,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +977,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +990,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -971,7 +1025,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1037,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1050,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResponse) GetActors() []*Actor {
@@ -1024,7 +1078,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1090,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1103,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectRequest) GetName() string {
@@ -1075,7 +1129,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1141,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1154,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InspectResponse) GetActor() *Actor {
@@ -1122,7 +1176,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1188,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1201,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointRequest) GetName() string {
@@ -1182,7 +1236,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1248,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1261,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointResponse) GetGeneration() uint64 {
@@ -1234,7 +1288,7 @@ type TerminalSize struct {
 
 func (x *TerminalSize) Reset() {
 	*x = TerminalSize{}
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1300,7 @@ func (x *TerminalSize) String() string {
 func (*TerminalSize) ProtoMessage() {}
 
 func (x *TerminalSize) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1313,7 @@ func (x *TerminalSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalSize.ProtoReflect.Descriptor instead.
 func (*TerminalSize) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TerminalSize) GetRows() uint32 {
@@ -1318,7 +1372,7 @@ type ExecStart struct {
 
 func (x *ExecStart) Reset() {
 	*x = ExecStart{}
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1384,7 @@ func (x *ExecStart) String() string {
 func (*ExecStart) ProtoMessage() {}
 
 func (x *ExecStart) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1397,7 @@ func (x *ExecStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecStart.ProtoReflect.Descriptor instead.
 func (*ExecStart) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExecStart) GetName() string {
@@ -1469,7 +1523,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1535,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1548,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExecRequest) GetKind() isExecRequest_Kind {
@@ -1647,7 +1701,7 @@ type ExecResponse struct {
 
 func (x *ExecResponse) Reset() {
 	*x = ExecResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1713,7 @@ func (x *ExecResponse) String() string {
 func (*ExecResponse) ProtoMessage() {}
 
 func (x *ExecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1726,7 @@ func (x *ExecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecResponse.ProtoReflect.Descriptor instead.
 func (*ExecResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExecResponse) GetKind() isExecResponse_Kind {
@@ -1862,7 +1916,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1928,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1941,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogsRequest) GetName() string {
@@ -1929,7 +1983,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1995,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2008,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cursor) GetOffset() int64 {
@@ -2006,7 +2060,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2072,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2085,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Branch) GetOffset() int64 {
@@ -2069,7 +2123,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2135,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2148,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Record) GetName() string {
@@ -2142,7 +2196,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2208,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2221,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -2192,7 +2246,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2258,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2271,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
 }
 
 type MoveRequest struct {
@@ -2232,7 +2286,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2298,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2311,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveRequest) GetName() string {
@@ -2290,7 +2344,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2356,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2369,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveResponse) GetActor() *Actor {
@@ -2337,7 +2391,7 @@ type SuspendRequest struct {
 
 func (x *SuspendRequest) Reset() {
 	*x = SuspendRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2403,7 @@ func (x *SuspendRequest) String() string {
 func (*SuspendRequest) ProtoMessage() {}
 
 func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2416,7 @@ func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendRequest.ProtoReflect.Descriptor instead.
 func (*SuspendRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SuspendRequest) GetName() string {
@@ -2395,7 +2449,7 @@ type SuspendResponse struct {
 
 func (x *SuspendResponse) Reset() {
 	*x = SuspendResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2461,7 @@ func (x *SuspendResponse) String() string {
 func (*SuspendResponse) ProtoMessage() {}
 
 func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2474,7 @@ func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendResponse.ProtoReflect.Descriptor instead.
 func (*SuspendResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SuspendResponse) GetActor() *Actor {
@@ -2442,7 +2496,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2508,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2521,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResumeRequest) GetName() string {
@@ -2500,7 +2554,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2566,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2579,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResumeResponse) GetActor() *Actor {
@@ -2554,6 +2608,8 @@ type ForkRequest struct {
 	MemoryBytes int64     `protobuf:"varint,41,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Cpus        *float64  `protobuf:"fixed64,42,opt,name=cpus,proto3,oneof" json:"cpus,omitempty"`
 	Outbound    *Outbound `protobuf:"bytes,43,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	// Likewise. Another tenant's copy inherits no rule.
+	Inject *Inject `protobuf:"bytes,163,opt,name=inject,proto3" json:"inject,omitempty"`
 	// The worker to start on. Empty lets Stet choose.
 	Node string `protobuf:"bytes,44,opt,name=node,proto3" json:"node,omitempty"`
 	// If set, it takes the place of the one in the Spec that the copy inherits.
@@ -2567,7 +2623,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2635,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2648,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForkRequest) GetName() string {
@@ -2672,6 +2728,13 @@ func (x *ForkRequest) GetOutbound() *Outbound {
 	return nil
 }
 
+func (x *ForkRequest) GetInject() *Inject {
+	if x != nil {
+		return x.Inject
+	}
+	return nil
+}
+
 func (x *ForkRequest) GetNode() string {
 	if x != nil {
 		return x.Node
@@ -2714,6 +2777,8 @@ type UpdateRequest struct {
 	RemoveLabels []string          `protobuf:"bytes,43,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	// If set, its rules from now on. Connections that they do not allow are reset. 0.0.0.0/0 alone allows all.
 	Outbound *Outbound `protobuf:"bytes,44,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	// If set, all its rules to inject from now on.
+	Inject *Inject `protobuf:"bytes,163,opt,name=inject,proto3" json:"inject,omitempty"`
 	// If set, lifetime shortens only the one that ends then, and none that another call has set since.
 	SeenExpires   *timestamppb.Timestamp `protobuf:"bytes,45,opt,name=seen_expires,json=seenExpires,proto3" json:"seen_expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2722,7 +2787,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2799,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2812,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateRequest) GetName() string {
@@ -2820,6 +2885,13 @@ func (x *UpdateRequest) GetOutbound() *Outbound {
 	return nil
 }
 
+func (x *UpdateRequest) GetInject() *Inject {
+	if x != nil {
+		return x.Inject
+	}
+	return nil
+}
+
 func (x *UpdateRequest) GetSeenExpires() *timestamppb.Timestamp {
 	if x != nil {
 		return x.SeenExpires
@@ -2836,7 +2908,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2920,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2933,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateResponse) GetActor() *Actor {
@@ -2880,7 +2952,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2964,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2977,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForkResponse) GetActor() *Actor {
@@ -2928,7 +3000,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3012,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3025,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RollbackRequest) GetName() string {
@@ -2993,7 +3065,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3077,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3090,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RollbackResponse) GetActor() *Actor {
@@ -3042,7 +3114,7 @@ type RestartRequest struct {
 
 func (x *RestartRequest) Reset() {
 	*x = RestartRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3126,7 @@ func (x *RestartRequest) String() string {
 func (*RestartRequest) ProtoMessage() {}
 
 func (x *RestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3139,7 @@ func (x *RestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRequest.ProtoReflect.Descriptor instead.
 func (*RestartRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RestartRequest) GetName() string {
@@ -3107,7 +3179,7 @@ type RestartResponse struct {
 
 func (x *RestartResponse) Reset() {
 	*x = RestartResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3191,7 @@ func (x *RestartResponse) String() string {
 func (*RestartResponse) ProtoMessage() {}
 
 func (x *RestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3204,7 @@ func (x *RestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartResponse.ProtoReflect.Descriptor instead.
 func (*RestartResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestartResponse) GetActor() *Actor {
@@ -3151,7 +3223,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3235,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3248,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -3197,7 +3269,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3281,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3294,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -3256,7 +3328,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3340,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3353,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -3300,7 +3372,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3384,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3397,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -3347,7 +3419,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3431,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3444,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -3423,7 +3495,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3507,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3520,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Node) GetName() string {
@@ -3538,7 +3610,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3622,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3635,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNodesRequest) GetSpare() bool {
@@ -3584,7 +3656,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3668,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3681,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3644,7 +3716,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3728,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3741,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -3727,7 +3799,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3811,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3824,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -3807,7 +3879,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3891,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3904,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -3857,7 +3929,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3941,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3954,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 type RemoveNodeRequest struct {
@@ -3895,7 +3967,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3979,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +3992,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3945,7 +4017,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4029,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4042,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 type RevokeRequest struct {
@@ -3984,7 +4056,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4068,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4081,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -4041,7 +4113,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4125,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4138,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 type DescribeKeyRequest struct {
@@ -4079,7 +4151,7 @@ type DescribeKeyRequest struct {
 
 func (x *DescribeKeyRequest) Reset() {
 	*x = DescribeKeyRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4163,7 @@ func (x *DescribeKeyRequest) String() string {
 func (*DescribeKeyRequest) ProtoMessage() {}
 
 func (x *DescribeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4176,7 @@ func (x *DescribeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeKeyRequest.ProtoReflect.Descriptor instead.
 func (*DescribeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DescribeKeyRequest) GetId() string {
@@ -4131,7 +4203,7 @@ type DescribeKeyResponse struct {
 
 func (x *DescribeKeyResponse) Reset() {
 	*x = DescribeKeyResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4215,7 @@ func (x *DescribeKeyResponse) String() string {
 func (*DescribeKeyResponse) ProtoMessage() {}
 
 func (x *DescribeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4228,7 @@ func (x *DescribeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeKeyResponse.ProtoReflect.Descriptor instead.
 func (*DescribeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DescribeKeyResponse) GetId() string {
@@ -4206,7 +4278,7 @@ type TrustSignerRequest struct {
 
 func (x *TrustSignerRequest) Reset() {
 	*x = TrustSignerRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4218,7 +4290,7 @@ func (x *TrustSignerRequest) String() string {
 func (*TrustSignerRequest) ProtoMessage() {}
 
 func (x *TrustSignerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4231,7 +4303,7 @@ func (x *TrustSignerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSignerRequest.ProtoReflect.Descriptor instead.
 func (*TrustSignerRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TrustSignerRequest) GetSigner() string {
@@ -4263,7 +4335,7 @@ type TrustSignerResponse struct {
 
 func (x *TrustSignerResponse) Reset() {
 	*x = TrustSignerResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4347,7 @@ func (x *TrustSignerResponse) String() string {
 func (*TrustSignerResponse) ProtoMessage() {}
 
 func (x *TrustSignerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4360,7 @@ func (x *TrustSignerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSignerResponse.ProtoReflect.Descriptor instead.
 func (*TrustSignerResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 type ExportRequest struct {
@@ -4302,7 +4374,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4386,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4399,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportRequest) GetName() string {
@@ -4355,7 +4427,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4439,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4452,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExportResponse) GetGeneration() uint64 {
@@ -4410,7 +4482,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4494,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4507,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ImportRequest) GetName() string {
@@ -4468,7 +4540,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4552,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4565,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ImportResponse) GetActor() *Actor {
@@ -4512,7 +4584,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4524,7 +4596,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4537,7 +4609,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -4557,7 +4629,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4641,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4654,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -4601,7 +4673,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4685,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[64]
+	mi := &file_stet_v1_stet_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4698,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{64}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -4646,7 +4718,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +4730,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[65]
+	mi := &file_stet_v1_stet_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4743,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{65}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -4690,7 +4762,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4774,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[66]
+	mi := &file_stet_v1_stet_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4787,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{66}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -4735,7 +4807,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[67]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4819,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[67]
+	mi := &file_stet_v1_stet_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4832,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{67}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -4782,7 +4854,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[68]
+	mi := &file_stet_v1_stet_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4866,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[68]
+	mi := &file_stet_v1_stet_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4879,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{68}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Token) GetId() string {
@@ -4851,7 +4923,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[69]
+	mi := &file_stet_v1_stet_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4935,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[69]
+	mi := &file_stet_v1_stet_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +4948,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{69}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -4911,7 +4983,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[70]
+	mi := &file_stet_v1_stet_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +4995,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[70]
+	mi := &file_stet_v1_stet_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5008,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{70}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -4963,7 +5035,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[71]
+	mi := &file_stet_v1_stet_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4975,7 +5047,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[71]
+	mi := &file_stet_v1_stet_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4988,7 +5060,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{71}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -5007,7 +5079,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[72]
+	mi := &file_stet_v1_stet_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5091,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[72]
+	mi := &file_stet_v1_stet_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5104,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{72}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -5051,7 +5123,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[73]
+	mi := &file_stet_v1_stet_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5135,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[73]
+	mi := &file_stet_v1_stet_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5148,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{73}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -5094,7 +5166,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[74]
+	mi := &file_stet_v1_stet_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5106,7 +5178,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[74]
+	mi := &file_stet_v1_stet_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5119,14 +5191,14 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{74}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{75}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x05\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\x06\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -5149,11 +5221,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\blifetime\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12*\n" +
 	"\x11suspend_at_expiry\x182 \x01(\bR\x0fsuspendAtExpiry\x121\n" +
 	"\x06labels\x18\x17 \x03(\v2\x19.stet.v1.Spec.LabelsEntryR\x06labels\x12-\n" +
-	"\boutbound\x18\x18 \x01(\v2\x11.stet.v1.OutboundR\boutbound\x1a9\n" +
+	"\boutbound\x18\x18 \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12(\n" +
+	"\x06inject\x18\xa3\x01 \x01(\v2\x0f.stet.v1.InjectR\x06inject\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
-	"\v_entrypoint\" \n" +
+	"\v_entrypoint\"\x1e\n" +
+	"\x06Inject\x12\x14\n" +
+	"\x05rules\x18\x01 \x03(\tR\x05rules\" \n" +
 	"\bOutbound\x12\x14\n" +
 	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xed\b\n" +
 	"\x05Actor\x12\x0e\n" +
@@ -5350,7 +5425,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vunless_kept\x18\x03 \x01(\bR\n" +
 	"unlessKept\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xc2\x04\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xec\x04\n" +
 	"\vForkRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x1e\n" +
@@ -5365,7 +5440,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x03env\x18( \x03(\tR\x03env\x12!\n" +
 	"\fmemory_bytes\x18) \x01(\x03R\vmemoryBytes\x12\x17\n" +
 	"\x04cpus\x18* \x01(\x01H\x00R\x04cpus\x88\x01\x01\x12-\n" +
-	"\boutbound\x18+ \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12\x12\n" +
+	"\boutbound\x18+ \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12(\n" +
+	"\x06inject\x18\xa3\x01 \x01(\v2\x0f.stet.v1.InjectR\x06inject\x12\x12\n" +
 	"\x04node\x18, \x01(\tR\x04node\x12/\n" +
 	"\x11suspend_at_expiry\x182 \x01(\bH\x01R\x0fsuspendAtExpiry\x88\x01\x01\x12\x1c\n" +
 	"\tsuspended\x183 \x01(\bR\tsuspended\x1a9\n" +
@@ -5373,7 +5449,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
 	"\x05_cpusB\x14\n" +
-	"\x12_suspend_at_expiry\"\x8a\x04\n" +
+	"\x12_suspend_at_expiry\"\xb4\x04\n" +
 	"\rUpdateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
@@ -5385,7 +5461,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04cpus\x18) \x01(\x01H\x01R\x04cpus\x88\x01\x01\x12:\n" +
 	"\x06labels\x18* \x03(\v2\".stet.v1.UpdateRequest.LabelsEntryR\x06labels\x12#\n" +
 	"\rremove_labels\x18+ \x03(\tR\fremoveLabels\x12-\n" +
-	"\boutbound\x18, \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12=\n" +
+	"\boutbound\x18, \x01(\v2\x11.stet.v1.OutboundR\boutbound\x12(\n" +
+	"\x06inject\x18\xa3\x01 \x01(\v2\x0f.stet.v1.InjectR\x06inject\x12=\n" +
 	"\fseen_expires\x18- \x01(\v2\x1a.google.protobuf.TimestampR\vseenExpires\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5606,228 +5683,232 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
-	(*Outbound)(nil),              // 1: stet.v1.Outbound
-	(*Actor)(nil),                 // 2: stet.v1.Actor
-	(*Loss)(nil),                  // 3: stet.v1.Loss
-	(*Usage)(nil),                 // 4: stet.v1.Usage
-	(*RunRequest)(nil),            // 5: stet.v1.RunRequest
-	(*RunArchiveRequest)(nil),     // 6: stet.v1.RunArchiveRequest
-	(*RunResponse)(nil),           // 7: stet.v1.RunResponse
-	(*ListRequest)(nil),           // 8: stet.v1.ListRequest
-	(*ListResponse)(nil),          // 9: stet.v1.ListResponse
-	(*InspectRequest)(nil),        // 10: stet.v1.InspectRequest
-	(*InspectResponse)(nil),       // 11: stet.v1.InspectResponse
-	(*CheckpointRequest)(nil),     // 12: stet.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),    // 13: stet.v1.CheckpointResponse
-	(*TerminalSize)(nil),          // 14: stet.v1.TerminalSize
-	(*ExecStart)(nil),             // 15: stet.v1.ExecStart
-	(*ExecRequest)(nil),           // 16: stet.v1.ExecRequest
-	(*ExecResponse)(nil),          // 17: stet.v1.ExecResponse
-	(*LogsRequest)(nil),           // 18: stet.v1.LogsRequest
-	(*Cursor)(nil),                // 19: stet.v1.Cursor
-	(*Branch)(nil),                // 20: stet.v1.Branch
-	(*Record)(nil),                // 21: stet.v1.Record
-	(*RemoveRequest)(nil),         // 22: stet.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 23: stet.v1.RemoveResponse
-	(*MoveRequest)(nil),           // 24: stet.v1.MoveRequest
-	(*MoveResponse)(nil),          // 25: stet.v1.MoveResponse
-	(*SuspendRequest)(nil),        // 26: stet.v1.SuspendRequest
-	(*SuspendResponse)(nil),       // 27: stet.v1.SuspendResponse
-	(*ResumeRequest)(nil),         // 28: stet.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 29: stet.v1.ResumeResponse
-	(*ForkRequest)(nil),           // 30: stet.v1.ForkRequest
-	(*UpdateRequest)(nil),         // 31: stet.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 32: stet.v1.UpdateResponse
-	(*ForkResponse)(nil),          // 33: stet.v1.ForkResponse
-	(*RollbackRequest)(nil),       // 34: stet.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 35: stet.v1.RollbackResponse
-	(*RestartRequest)(nil),        // 36: stet.v1.RestartRequest
-	(*RestartResponse)(nil),       // 37: stet.v1.RestartResponse
-	(*HistoryRequest)(nil),        // 38: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 39: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 40: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 41: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 42: stet.v1.CheckResponse
-	(*Node)(nil),                  // 43: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 44: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 45: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 46: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 47: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 48: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 49: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 50: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 51: stet.v1.RemoveNodeResponse
-	(*RevokeRequest)(nil),         // 52: stet.v1.RevokeRequest
-	(*RevokeResponse)(nil),        // 53: stet.v1.RevokeResponse
-	(*DescribeKeyRequest)(nil),    // 54: stet.v1.DescribeKeyRequest
-	(*DescribeKeyResponse)(nil),   // 55: stet.v1.DescribeKeyResponse
-	(*TrustSignerRequest)(nil),    // 56: stet.v1.TrustSignerRequest
-	(*TrustSignerResponse)(nil),   // 57: stet.v1.TrustSignerResponse
-	(*ExportRequest)(nil),         // 58: stet.v1.ExportRequest
-	(*ExportResponse)(nil),        // 59: stet.v1.ExportResponse
-	(*ImportRequest)(nil),         // 60: stet.v1.ImportRequest
-	(*ImportResponse)(nil),        // 61: stet.v1.ImportResponse
-	(*ScrubNodeRequest)(nil),      // 62: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 63: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 64: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 65: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 66: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 67: stet.v1.WakeResponse
-	(*Token)(nil),                 // 68: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 69: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 70: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 71: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 72: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 73: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 74: stet.v1.RevokeTokenResponse
-	nil,                           // 75: stet.v1.Spec.LabelsEntry
-	nil,                           // 76: stet.v1.Actor.UrlsEntry
-	nil,                           // 77: stet.v1.Actor.OriginsEntry
-	nil,                           // 78: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 79: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 80: stet.v1.UpdateRequest.LabelsEntry
-	nil,                           // 81: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 82: stet.v1.DrainResponse.LostEntry
-	nil,                           // 83: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 84: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 85: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 86: google.protobuf.Timestamp
+	(*Inject)(nil),                // 1: stet.v1.Inject
+	(*Outbound)(nil),              // 2: stet.v1.Outbound
+	(*Actor)(nil),                 // 3: stet.v1.Actor
+	(*Loss)(nil),                  // 4: stet.v1.Loss
+	(*Usage)(nil),                 // 5: stet.v1.Usage
+	(*RunRequest)(nil),            // 6: stet.v1.RunRequest
+	(*RunArchiveRequest)(nil),     // 7: stet.v1.RunArchiveRequest
+	(*RunResponse)(nil),           // 8: stet.v1.RunResponse
+	(*ListRequest)(nil),           // 9: stet.v1.ListRequest
+	(*ListResponse)(nil),          // 10: stet.v1.ListResponse
+	(*InspectRequest)(nil),        // 11: stet.v1.InspectRequest
+	(*InspectResponse)(nil),       // 12: stet.v1.InspectResponse
+	(*CheckpointRequest)(nil),     // 13: stet.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),    // 14: stet.v1.CheckpointResponse
+	(*TerminalSize)(nil),          // 15: stet.v1.TerminalSize
+	(*ExecStart)(nil),             // 16: stet.v1.ExecStart
+	(*ExecRequest)(nil),           // 17: stet.v1.ExecRequest
+	(*ExecResponse)(nil),          // 18: stet.v1.ExecResponse
+	(*LogsRequest)(nil),           // 19: stet.v1.LogsRequest
+	(*Cursor)(nil),                // 20: stet.v1.Cursor
+	(*Branch)(nil),                // 21: stet.v1.Branch
+	(*Record)(nil),                // 22: stet.v1.Record
+	(*RemoveRequest)(nil),         // 23: stet.v1.RemoveRequest
+	(*RemoveResponse)(nil),        // 24: stet.v1.RemoveResponse
+	(*MoveRequest)(nil),           // 25: stet.v1.MoveRequest
+	(*MoveResponse)(nil),          // 26: stet.v1.MoveResponse
+	(*SuspendRequest)(nil),        // 27: stet.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 28: stet.v1.SuspendResponse
+	(*ResumeRequest)(nil),         // 29: stet.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 30: stet.v1.ResumeResponse
+	(*ForkRequest)(nil),           // 31: stet.v1.ForkRequest
+	(*UpdateRequest)(nil),         // 32: stet.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 33: stet.v1.UpdateResponse
+	(*ForkResponse)(nil),          // 34: stet.v1.ForkResponse
+	(*RollbackRequest)(nil),       // 35: stet.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 36: stet.v1.RollbackResponse
+	(*RestartRequest)(nil),        // 37: stet.v1.RestartRequest
+	(*RestartResponse)(nil),       // 38: stet.v1.RestartResponse
+	(*HistoryRequest)(nil),        // 39: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 40: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 41: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 42: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 43: stet.v1.CheckResponse
+	(*Node)(nil),                  // 44: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 45: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 46: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 47: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 48: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 49: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 50: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 51: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 52: stet.v1.RemoveNodeResponse
+	(*RevokeRequest)(nil),         // 53: stet.v1.RevokeRequest
+	(*RevokeResponse)(nil),        // 54: stet.v1.RevokeResponse
+	(*DescribeKeyRequest)(nil),    // 55: stet.v1.DescribeKeyRequest
+	(*DescribeKeyResponse)(nil),   // 56: stet.v1.DescribeKeyResponse
+	(*TrustSignerRequest)(nil),    // 57: stet.v1.TrustSignerRequest
+	(*TrustSignerResponse)(nil),   // 58: stet.v1.TrustSignerResponse
+	(*ExportRequest)(nil),         // 59: stet.v1.ExportRequest
+	(*ExportResponse)(nil),        // 60: stet.v1.ExportResponse
+	(*ImportRequest)(nil),         // 61: stet.v1.ImportRequest
+	(*ImportResponse)(nil),        // 62: stet.v1.ImportResponse
+	(*ScrubNodeRequest)(nil),      // 63: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 64: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 65: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 66: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 67: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 68: stet.v1.WakeResponse
+	(*Token)(nil),                 // 69: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 70: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 71: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 72: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 73: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 74: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 75: stet.v1.RevokeTokenResponse
+	nil,                           // 76: stet.v1.Spec.LabelsEntry
+	nil,                           // 77: stet.v1.Actor.UrlsEntry
+	nil,                           // 78: stet.v1.Actor.OriginsEntry
+	nil,                           // 79: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 80: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 81: stet.v1.UpdateRequest.LabelsEntry
+	nil,                           // 82: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 83: stet.v1.DrainResponse.LostEntry
+	nil,                           // 84: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 85: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 86: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 87: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	85, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	85, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	85, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	75, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
-	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	85, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	85, // 6: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
-	76, // 7: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	77, // 8: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
-	0,  // 9: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	86, // 10: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	4,  // 11: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	3,  // 12: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	86, // 13: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	86, // 14: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	86, // 15: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	85, // 16: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	85, // 17: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	85, // 18: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
-	0,  // 19: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	5,  // 20: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	2,  // 21: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	78, // 22: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
-	2,  // 23: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	2,  // 24: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	14, // 25: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	86, // 26: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
-	15, // 27: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	14, // 28: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	86, // 29: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
-	19, // 30: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	20, // 31: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
-	86, // 32: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	19, // 33: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 34: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 35: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 36: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	79, // 37: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	85, // 38: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	1,  // 39: stet.v1.ForkRequest.outbound:type_name -> stet.v1.Outbound
-	85, // 40: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	80, // 41: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
-	1,  // 42: stet.v1.UpdateRequest.outbound:type_name -> stet.v1.Outbound
-	86, // 43: stet.v1.UpdateRequest.seen_expires:type_name -> google.protobuf.Timestamp
-	2,  // 44: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 45: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 46: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	2,  // 47: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
-	86, // 48: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	39, // 49: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	43, // 50: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	85, // 51: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	81, // 52: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	82, // 53: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	2,  // 54: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
-	83, // 55: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	84, // 56: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	86, // 57: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	68, // 58: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	68, // 59: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	5,  // 60: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 61: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 62: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 63: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 64: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 65: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 66: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 67: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	22, // 68: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	24, // 69: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	26, // 70: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	28, // 71: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	30, // 72: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	58, // 73: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
-	60, // 74: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
-	31, // 75: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	34, // 76: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	36, // 77: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
-	38, // 78: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	41, // 79: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	44, // 80: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	46, // 81: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	48, // 82: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	50, // 83: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	52, // 84: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
-	54, // 85: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
-	56, // 86: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
-	62, // 87: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	64, // 88: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	66, // 89: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	69, // 90: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	71, // 91: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	73, // 92: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 93: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 94: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 95: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 96: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 97: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 98: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	21, // 99: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	21, // 100: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	23, // 101: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	25, // 102: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	27, // 103: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	29, // 104: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	33, // 105: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	59, // 106: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
-	61, // 107: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
-	32, // 108: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	35, // 109: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 110: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
-	40, // 111: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	42, // 112: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	45, // 113: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	47, // 114: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	49, // 115: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	51, // 116: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	53, // 117: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
-	55, // 118: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
-	57, // 119: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
-	63, // 120: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	65, // 121: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	67, // 122: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	70, // 123: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	72, // 124: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	74, // 125: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	93, // [93:126] is the sub-list for method output_type
-	60, // [60:93] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	86, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	86, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	86, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	76, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	2,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
+	1,  // 5: stet.v1.Spec.inject:type_name -> stet.v1.Inject
+	86, // 6: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	86, // 7: stet.v1.Actor.follower_age:type_name -> google.protobuf.Duration
+	77, // 8: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	78, // 9: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	0,  // 10: stet.v1.Actor.spec:type_name -> stet.v1.Spec
+	87, // 11: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	5,  // 12: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	4,  // 13: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
+	87, // 14: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	87, // 15: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	87, // 16: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	86, // 17: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	86, // 18: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	86, // 19: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	0,  // 20: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	6,  // 21: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	3,  // 22: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	79, // 23: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	3,  // 24: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	3,  // 25: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	15, // 26: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	87, // 27: stet.v1.ExecStart.started:type_name -> google.protobuf.Timestamp
+	16, // 28: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	15, // 29: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	87, // 30: stet.v1.ExecResponse.started:type_name -> google.protobuf.Timestamp
+	20, // 31: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	21, // 32: stet.v1.Cursor.branches:type_name -> stet.v1.Branch
+	87, // 33: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	20, // 34: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	3,  // 35: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	3,  // 36: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	3,  // 37: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	80, // 38: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	86, // 39: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 40: stet.v1.ForkRequest.outbound:type_name -> stet.v1.Outbound
+	1,  // 41: stet.v1.ForkRequest.inject:type_name -> stet.v1.Inject
+	86, // 42: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	81, // 43: stet.v1.UpdateRequest.labels:type_name -> stet.v1.UpdateRequest.LabelsEntry
+	2,  // 44: stet.v1.UpdateRequest.outbound:type_name -> stet.v1.Outbound
+	1,  // 45: stet.v1.UpdateRequest.inject:type_name -> stet.v1.Inject
+	87, // 46: stet.v1.UpdateRequest.seen_expires:type_name -> google.protobuf.Timestamp
+	3,  // 47: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	3,  // 48: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	3,  // 49: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	3,  // 50: stet.v1.RestartResponse.actor:type_name -> stet.v1.Actor
+	87, // 51: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	40, // 52: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	44, // 53: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	86, // 54: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	82, // 55: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	83, // 56: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	3,  // 57: stet.v1.ImportResponse.actor:type_name -> stet.v1.Actor
+	84, // 58: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	85, // 59: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	87, // 60: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	69, // 61: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	69, // 62: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	6,  // 63: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	7,  // 64: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	9,  // 65: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	11, // 66: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	13, // 67: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	17, // 68: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	19, // 69: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	19, // 70: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	23, // 71: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	25, // 72: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	27, // 73: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	29, // 74: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	31, // 75: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	59, // 76: stet.v1.StetService.Export:input_type -> stet.v1.ExportRequest
+	61, // 77: stet.v1.StetService.Import:input_type -> stet.v1.ImportRequest
+	32, // 78: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	35, // 79: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	37, // 80: stet.v1.StetService.Restart:input_type -> stet.v1.RestartRequest
+	39, // 81: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	42, // 82: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	45, // 83: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	47, // 84: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	49, // 85: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	51, // 86: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	53, // 87: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	55, // 88: stet.v1.StetService.DescribeKey:input_type -> stet.v1.DescribeKeyRequest
+	57, // 89: stet.v1.StetService.TrustSigner:input_type -> stet.v1.TrustSignerRequest
+	63, // 90: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	65, // 91: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	67, // 92: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	70, // 93: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	72, // 94: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	74, // 95: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	8,  // 96: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	8,  // 97: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	10, // 98: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	12, // 99: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	14, // 100: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	18, // 101: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	22, // 102: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	22, // 103: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	24, // 104: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	26, // 105: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	28, // 106: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	30, // 107: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	34, // 108: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	60, // 109: stet.v1.StetService.Export:output_type -> stet.v1.ExportResponse
+	62, // 110: stet.v1.StetService.Import:output_type -> stet.v1.ImportResponse
+	33, // 111: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	36, // 112: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	38, // 113: stet.v1.StetService.Restart:output_type -> stet.v1.RestartResponse
+	41, // 114: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	43, // 115: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	46, // 116: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	48, // 117: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	50, // 118: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	52, // 119: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	54, // 120: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	56, // 121: stet.v1.StetService.DescribeKey:output_type -> stet.v1.DescribeKeyResponse
+	58, // 122: stet.v1.StetService.TrustSigner:output_type -> stet.v1.TrustSignerResponse
+	64, // 123: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	66, // 124: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	68, // 125: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	71, // 126: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	73, // 127: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	75, // 128: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	96, // [96:129] is the sub-list for method output_type
+	63, // [63:96] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -5836,8 +5917,8 @@ func file_stet_v1_stet_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_msgTypes[0].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[2].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[16].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[3].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[17].OneofWrappers = []any{
 		(*ExecRequest_Start)(nil),
 		(*ExecRequest_Stdin)(nil),
 		(*ExecRequest_CloseStdin)(nil),
@@ -5846,7 +5927,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecRequest_Done)(nil),
 		(*ExecRequest_Had)(nil),
 	}
-	file_stet_v1_stet_proto_msgTypes[17].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[18].OneofWrappers = []any{
 		(*ExecResponse_Attached)(nil),
 		(*ExecResponse_Stdout)(nil),
 		(*ExecResponse_Stderr)(nil),
@@ -5856,16 +5937,16 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Gap)(nil),
 		(*ExecResponse_Freed)(nil),
 	}
-	file_stet_v1_stet_proto_msgTypes[19].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[30].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[20].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[31].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -68,6 +68,9 @@ type Actor struct {
 	SuspendAtExpiry bool `json:"suspend_at_expiry,omitempty"`
 	// Outbound is nil if it may reach all that its worker allows.
 	Outbound *Outbound `json:"outbound,omitempty"`
+	// Inject has the text of its [Injection]s. With any, Authority is the certificate, in PEM, under which egress nodes answer for their hosts.
+	Inject    []string `json:"inject,omitempty"`
+	Authority string   `json:"authority,omitempty"`
 	// Shared lets every tenant fork it.
 	Shared bool `json:"shared,omitempty"`
 	// Seeded says that an archive in the store fills /app at the first start.

@@ -44,6 +44,8 @@ const (
 	// ConnectPattern is answered by an egress node, as is ForwardPattern: with 101 once the far end has answered,
 	// with 502 if it has not, with 410 if the instance has been replaced, and with 503 if the node is stopping.
 	ConnectPattern = "GET /connect/{id}/{epoch}/{to}"
+	// InjectPattern is ConnectPattern for a far end whose requests may need headers. With 429 the actor must try again.
+	InjectPattern = "GET /inject/{id}/{epoch}/{to}"
 	// ReadyPattern is answered by an egress node with 200, or with 503 if it is stopping.
 	ReadyPattern = "GET /ready"
 	// DismissPattern is answered by an egress node with 200, once it has reset the connections of all earlier instances.
@@ -141,6 +143,8 @@ type Instance struct {
 	Epoch       uint64
 	// Tenant is for an egress node, which shares its places by that.
 	Tenant string
+	// Injected has Connect use InjectPattern.
+	Injected bool
 }
 
 // ProbeURL returns the URL that matches ProbePattern.
@@ -231,11 +235,14 @@ func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stre
 // Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.
 // Sites, if there are any, are the only hosts that the connection may ask for, as outbound rules write them.
 func (in Instance) Connect(ctx context.Context, config *tls.Config, stream string, to netip.AddrPort, heirless bool, sites ...string) (Conn, error) {
-	name := to.String()
+	kind, name := "connect", to.String()
+	if in.Injected {
+		kind = "inject"
+	}
 	if heirless {
 		name += "?" + Heirless
 	}
-	return in.upgrade(ctx, config, "connect", name, http.Header{StreamHeader: {stream}, SiteHeader: sites}, egressReach)
+	return in.upgrade(ctx, config, kind, name, http.Header{StreamHeader: {stream}, SiteHeader: sites}, egressReach)
 }
 
 // dialTimeout bounds the wait for a node itself, as against its answer.

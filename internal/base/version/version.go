@@ -51,6 +51,9 @@ const StandInRandom Version = 7
 // Templates is the first version whose workers build and open templates, and whose controllers keep them.
 const Templates Version = 7
 
+// Secrets is the first version whose nodes keep secrets, and rules that add them to requests.
+const Secrets Version = 7
+
 // Of returns the version that a stored number stands for. A stopped cluster of any older version goes on at [Oldest].
 func Of(n uint32) Version { return max(Version(n), Oldest) }
 

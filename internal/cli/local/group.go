@@ -113,9 +113,9 @@ func (g group) start(l launch) error {
 	cmd := reexec.Command(l.args...)
 	cmd.Path = cmp.Or(l.binary, cmd.Path)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = "/", log, log, l.files
-	// The caller's proxy and AWS settings would be wrong inside.
+	// The caller's proxy and AWS settings would be wrong inside. Egress nodes verify servers as the caller would.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(e string) bool {
-		return !strings.HasPrefix(e, "PATH=") && !strings.HasPrefix(e, "GO") && !strings.HasPrefix(e, "STET_")
+		return !strings.HasPrefix(e, "PATH=") && !strings.HasPrefix(e, "GO") && !strings.HasPrefix(e, "STET_") && !strings.HasPrefix(e, "SSL_CERT_")
 	})
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNS, UseCgroupFD: true, CgroupFD: int(dir.Fd())}
 	if err := network.Enter(l.netns, cmd.Start); err != nil {

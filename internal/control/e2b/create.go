@@ -80,6 +80,9 @@ func (o createOptions) settings() (*v1.ForkRequest, error) {
 		req.Outbound, err = n.outbound()
 	}
 	if err == nil {
+		req.Inject, err = n.inject()
+	}
+	if err == nil {
 		req.Env, err = environment(o.EnvVars)
 	}
 	if err == nil {
@@ -180,7 +183,7 @@ func (t tenant) launch(ctx context.Context, template string, from origin, req *v
 	}
 	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{
 		Name: req.NewName, Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Env: req.Env, Labels: req.Labels,
-		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
+		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Inject: req.Inject, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
 	}})
 }
 

@@ -44,9 +44,9 @@ func (t tenant) actors(ctx context.Context, prefix string, labels map[string]str
 
 // page answers with the part of a result of [tenant.actors] that a query asks for.
 func page(all []*v1.Actor, query url.Values, describe func(*v1.Actor) any) (reply, error) {
-	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(defaultPage)))
-	if err != nil || limit < 1 || limit > maxPage {
-		return reply{}, invalid("invalid limit %.40q: use 1 to %d", query.Get("limit"), maxPage)
+	limit, err := pageLimit(query)
+	if err != nil {
+		return reply{}, err
 	}
 	before, known := map[string]int{"": 1, "desc": 1, "asc": -1}[query.Get("order")]
 	if !known {
@@ -67,6 +67,14 @@ func page(all []*v1.Actor, query url.Values, describe func(*v1.Actor) any) (repl
 		items = append(items, describe(a))
 	}
 	return reply{http.StatusOK, items, next}, nil
+}
+
+func pageLimit(query url.Values) (int, error) {
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(defaultPage)))
+	if err != nil || limit < 1 || limit > maxPage {
+		return 0, invalid("invalid limit %.40q: use 1 to %d", query.Get("limit"), maxPage)
+	}
+	return limit, nil
 }
 
 // metadataFilter reads a query within a query, whose keys and values the packages have escaped once more.

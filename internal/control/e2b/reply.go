@@ -71,7 +71,7 @@ func isNotFound(err error) bool { return connect.CodeOf(err) == connect.CodeNotF
 
 // refusedParts names the parts of the protocol that are not served, by a word in their paths.
 var refusedParts = map[string]string{
-	"templates": "this call on templates", "volumes": "volumes", "volumecontent": "volumes", "secrets": "secrets",
+	"templates": "this call on templates", "volumes": "volumes", "volumecontent": "volumes",
 	"metrics": "sandboxes' metrics", "logs": "sandboxes' logs", "paused-retention": "a limit on a pause", "events": "events and webhooks",
 }
 
@@ -135,7 +135,7 @@ func decodeOptions(data []byte, v any) error {
 	}
 	var options map[string]json.RawMessage
 	if err := json.Unmarshal(data, &options); err != nil {
-		return invalid("%.40q is no JSON object", data)
+		return invalid("the options are no JSON object") // They may hold a secret.
 	}
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		if slices.Contains([]string{"null", "{}", "[]"}, string(options[name])) {

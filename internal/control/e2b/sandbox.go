@@ -159,6 +159,10 @@ func (b sandbox) description() description {
 	if rules := a.Spec.Outbound; rules != nil && !slices.Contains(rules.Allow, everywhere) {
 		d.Network = &network{AllowOut: rules.Allow, DenyOut: []string{everywhere}}
 	}
+	if a.Spec.Inject != nil {
+		d.Network = cmp.Or(d.Network, &network{})
+		d.Network.Rules = describeRules(a.Spec.Inject)
+	}
 	return d
 }
 

@@ -103,6 +103,12 @@ func (s *Server) routes() http.Handler {
 		"POST /sandboxes/{id}/snapshots":  onSandbox(sandbox.snapshot),
 		"GET /snapshots":                  tenant.listSnapshots,
 
+		"POST /secrets":        tenant.setSecret,
+		"POST /secrets/{id}":   tenant.setSecret,
+		"GET /secrets":         tenant.listSecrets,
+		"GET /secrets/{id}":    tenant.getSecret,
+		"DELETE /secrets/{id}": tenant.deleteSecret,
+
 		"POST /v3/templates":                        tenant.reserveBuild,
 		"GET /templates/{id}/files/{hash}":          tenant.offerUpload,
 		"POST /v2/templates/{id}/builds/{build}":    tenant.startBuild,

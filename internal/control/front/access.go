@@ -44,6 +44,9 @@ var tenantCalls = []string{
 	api.TemplateServiceReserveBuildProcedure, api.TemplateServiceGetBuildProcedure, api.TemplateServiceCancelBuildProcedure,
 	api.TemplateServicePruneBuildCacheProcedure, api.TemplateServiceGetTemplateProcedure, api.TemplateServiceListTemplatesProcedure,
 	api.TemplateServiceTagTemplateProcedure, api.TemplateServiceRemoveTemplateProcedure,
+
+	// And these, to its secrets.
+	api.SecretServiceSetSecretProcedure, api.SecretServiceGetSecretProcedure, api.SecretServiceListSecretsProcedure, api.SecretServiceRemoveSecretProcedure,
 }
 
 // callerHeader carries the role and node of a call that a controller passes on, and tokenHeader its token's ID.

@@ -23,6 +23,7 @@ import (
 var callsByBound = map[string]string{
 	"only its messages":                  "Run Inspect Checkpoint Remove Suspend Resume Fork Rollback Restart History Update ListQuotas ReadFeed GetImage ListImages RemoveImage ListCommands HoldCommand GetBuildFiles GetTemplate TagTemplate RemoveTemplate",
 	"the turns of package build":         "UploadBuildFiles StartBuild ReserveBuild GetBuild CancelBuild PruneBuildCache ListTemplates",
+	"a tenant's one turn at its vault":   "SetSecret GetSecret ListSecrets RemoveSecret",
 	"the crowd's heavy places":           "RunArchive Exec AttachCommand " + path.Base(rpc.ContentPath),
 	"the leader's shares":                "List Check Export Import",
 	"the proxy's places for indexes":     "Logs Events",

@@ -48,6 +48,8 @@ func Handler(c Config) http.Handler {
 	allow("/"+api.FeedServiceName+"/", leader, pki.Admin)
 	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
 	allow("/"+api.TemplateServiceName+"/", leader, pki.Admin)
+	allow("/"+api.SecretServiceName+"/", leader, pki.Admin)
+	allow("/"+api.GrantServiceName+"/", leader, pki.Egress)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, c.Proxy.Exec, HandlerOptions), pki.Admin)
 	path, service := api.NewCommandServiceHandler(c.Proxy.Commands(), HandlerOptions)
 	allow(path, service, pki.Admin)

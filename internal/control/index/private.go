@@ -34,6 +34,7 @@ type privateActor struct {
 	Args      []string      `json:"args,omitempty"`
 	URLSecret string        `json:"url_secret,omitempty"`
 	Restart   *spec.Restart `json:"restart,omitempty"`
+	Inject    []string      `json:"inject,omitempty"`
 }
 
 // A storedRequest is an entry as etcd has it. Private, if set, is its answer, encrypted.
@@ -60,8 +61,8 @@ func encrypt(cipher *keyring.Cipher, value any) any {
 	}
 	switch v := value.(type) {
 	case *placement.Record:
-		a := storedActor{Record: *v, Private: hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart})}
-		a.Spec.Args, a.Spec.URLSecret, a.Restart = nil, "", nil
+		a := storedActor{Record: *v, Private: hide(privateActor{v.Spec.Args, v.Spec.URLSecret, v.Restart, v.Spec.Inject})}
+		a.Spec.Args, a.Spec.URLSecret, a.Restart, a.Spec.Inject = nil, "", nil, nil
 		return a
 	case ledger.Entry:
 		if answer := v.Answer; answer != nil {
@@ -93,7 +94,7 @@ func (x *Contents) addActor(cipher *keyring.Cipher, value []byte) error {
 		if err := decrypt(cipher, a.Private, &p); err != nil {
 			return err
 		}
-		a.Spec.Args, a.Spec.URLSecret, a.Restart = p.Args, p.URLSecret, p.Restart
+		a.Spec.Args, a.Spec.URLSecret, a.Restart, a.Spec.Inject = p.Args, p.URLSecret, p.Restart, p.Inject
 	}
 	x.loaded = append(x.loaded, &a.Record)
 	return nil

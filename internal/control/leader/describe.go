@@ -31,6 +31,9 @@ func ActorOf(v placement.View, gateway index.Member) *v1.Actor {
 		Shared: v.Spec.Shared, Asleep: fellAsleep(v.Record),
 		SandboxSecret: sandboxSecret(v.Spec),
 	}
+	if len(v.Spec.Inject) > 0 {
+		a.Spec.Inject = &v1.Inject{Rules: v.Spec.Inject}
+	}
 	if v.Spec.Outbound != nil {
 		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Rules()}
 	}

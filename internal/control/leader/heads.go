@@ -119,6 +119,7 @@ func (hs *Heads) Spec(h heads.Head) spec.Actor {
 			// A head from before the sharing may have what was deleted for that, and any update that it lacks may be the sharing.
 			a.Shared = a.Shared && v.Spec.Shared && (v.Update == "" || len(h.Updates) == 0 || slices.Contains(h.Updates, v.Update))
 			a.Memory, a.CPUs, a.Labels, a.Outbound = v.Spec.Memory, v.Spec.CPUs, v.Spec.Labels, v.Spec.Outbound
+			a.Inject, a.Authority = v.Spec.Inject, v.Spec.Authority
 			a.Name = v.Spec.Name // It has a new one if it has come back to find its own taken.
 		}
 	})

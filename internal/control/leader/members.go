@@ -122,6 +122,16 @@ func (ms *Members) unheardVotersLocked() []string {
 	return slices.DeleteFunc(ms.t.config.Index.Voters(), func(name string) bool { return name == ms.t.config.Name || ms.known[name] != nil })
 }
 
+// Has reports whether any member has a role, whether or not it is up.
+func (ms *Members) Has(role pki.Role) (found bool) {
+	ms.t.look(func(time.Duration) {
+		for _, m := range ms.known {
+			found = found || m.Role == role
+		}
+	})
+	return found
+}
+
 // Vote reports whether the controllers are the voters of an embedded etcd.
 func (ms *Members) Vote() bool { return len(ms.t.config.Index.Voters()) > 0 }
 

@@ -57,7 +57,7 @@ func abridge(res proto.Message) bool {
 	case actorAnswer:
 		if a := res.GetActor(); a.GetSpec() != nil {
 			a.Reason, a.LastError = brief(a.Reason), brief(a.LastError)
-			a.Spec.Args, a.Spec.Labels, a.Spec.Outbound, a.Urls, a.Origins = nil, nil, nil, nil, nil
+			a.Spec.Args, a.Spec.Labels, a.Spec.Outbound, a.Spec.Inject, a.Urls, a.Origins = nil, nil, nil, nil, nil, nil
 			return true
 		}
 	}
@@ -79,7 +79,7 @@ func (b *Book) replay(ctx context.Context, answer *ledger.Answer, res proto.Mess
 	if whole == nil {
 		return err
 	}
-	a.Spec.Args, a.Spec.Labels, a.Spec.Outbound, a.Urls, a.Origins = whole.Spec.Args, whole.Spec.Labels, whole.Spec.Outbound, whole.Urls, whole.Origins
+	a.Spec.Args, a.Spec.Labels, a.Spec.Outbound, a.Spec.Inject, a.Urls, a.Origins = whole.Spec.Args, whole.Spec.Labels, whole.Spec.Outbound, whole.Spec.Inject, whole.Urls, whole.Origins
 	later := func(port uint32, _ string) bool { return !slices.Contains(a.Spec.Ports, port) }
 	maps.DeleteFunc(a.Urls, later)
 	maps.DeleteFunc(a.Origins, later)

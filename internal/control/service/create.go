@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/control/secret"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -39,6 +40,7 @@ type createService struct {
 	images         imageService
 	quotas         *quotaService
 	room           roomKeeper
+	secrets        *secret.Service
 }
 
 // Run implements the API.
@@ -104,7 +106,7 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.DurableReplies || s.DurableConnections, DurableConnections: s.DurableConnections,
-		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels,
+		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), SuspendAtExpiry: s.SuspendAtExpiry, Labels: s.Labels, Inject: s.Inject.GetRules(),
 		Sooner: s.GetInterval().AsDuration() == 0,
 	}.WithDefaults()
 	actor.Ports = withPorts(nil, s.Ports)
@@ -174,6 +176,12 @@ func (svc createService) create(ctx context.Context, try *request.Attempt, actor
 	}
 	if err := svc.term.Warm(ctx); err != nil { // By then the workers have told their clocks.
 		return nil, err
+	}
+	if actor.Authority == "" { // Rules that a fork inherits are not checked again.
+		var err error
+		if actor.Authority, err = svc.secrets.Admit(ctx, caller.Tenant(ctx), actor.Inject); err != nil {
+			return nil, err
+		}
 	}
 	actor.URLSecret, actor.Expires, actor.RequestID = rand.Text(), svc.term.Expiry(actor.Lifetime), c.requestID
 	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: c.requestID, Created: time.Now(), FirstNode: c.node}, c.parent)

@@ -117,6 +117,9 @@ func (svc createService) checkNamesNoSecret(ctx context.Context, template heads.
 
 // specOfFork returns its parent's, with what the request gives it of its own.
 func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
+	if req.Inject != nil || spec.Tenant(a.Name) != spec.Tenant(req.NewName) {
+		a.Inject, a.Authority = req.Inject.GetRules(), ""
+	}
 	a.Name, a.Shared, a.WakeAt = req.NewName, false, time.Time{}
 	a.Labels, a.Env, a.Memory = withLabels(a.Labels, req.Labels, nil), spec.MergeEnv(a.Env, req.Env), cmp.Or(req.MemoryBytes, a.Memory)
 	if req.Template != "" { // For a sandbox with an old name, that label has the whole ID.

@@ -25,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/control/peer"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/control/secret"
 	"github.com/stet-run/stet/internal/control/token"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -69,6 +70,7 @@ type Services struct {
 	term      *leader.Term
 	calls     calls
 	overviews *overviews
+	secrets   *secret.Service
 }
 
 // calls gathers the handlers, one part for each job, into the sets that the API's services are.
@@ -119,7 +121,8 @@ func Start(t *leader.Term, config Config) *Services {
 	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
-	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room}
+	secrets := secret.New(t, repo.Templates)
+	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room, secrets}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()
@@ -129,13 +132,13 @@ func Start(t *leader.Term, config Config) *Services {
 	go room.measureStore()
 	go tokens.readAhead()
 
-	return &Services{term: t, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
+	return &Services{term: t, secrets: secrets, overviews: &overviews{term: t, clients: clients, describer: describer, fleet: nodes}, calls: calls{
 		describeService: describer, lifecycleService: lifecycle, checkpointService: checkpoints, imageService: images,
 		addressService: &addressService{source: nodes, seen: map[string]time.Time{}},
 		nodeService:    nodes, tokenService: tokens, quotaService: quotas, haltService: haltService{t, describer},
 		createService: creator, keyService: keys, feedService: feedService{t, config.Store},
 		exportService: exportService{config, creator, keys, newShares("exports and imports", maxTransfers), &keylock.Map{}},
-		updateService: updateService{t, repo, describer, losses, checkpoints},
+		updateService: updateService{t, repo, describer, losses, checkpoints, secrets},
 		drainService:  drainService{t, clients, losses},
 		Leases:        t.Leases(), Routes: t.Routes(), announcer: t.Members,
 	}}
@@ -148,6 +151,8 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
 	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
 	mux.Handle(api.NewTemplateServiceHandler(s.calls.templates, options))
+	mux.Handle(api.NewSecretServiceHandler(s.secrets, options))
+	mux.Handle(api.NewGrantServiceHandler(s.secrets, options))
 	mux.Handle(api.NewControlServiceHandler(&s.calls, options))
 	mux.Handle(api.NewGatewayServiceHandler(leader.NewGateways(s.term.Members), options))
 	mux.Handle(api.NewQuotaServiceHandler(&s.calls, options))
@@ -159,10 +164,11 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	return clock.TakeStart(mux)
 }
 
-// Reread reads the tokens and quotas anew, after a recovery of the store.
+// Reread reads the tokens, quotas and secrets anew, after a recovery of the store.
 func (s *Services) Reread(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	s.secrets.Forget()
 	_, tokensErr := s.calls.tokens.List(ctx)
 	_, quotasErr := s.calls.loadLimits(ctx)
 	return errors.Join(tokensErr, quotasErr)

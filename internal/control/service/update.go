@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/control/quota"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
+	"github.com/stet-run/stet/internal/control/secret"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -35,6 +36,7 @@ type updateService struct {
 	describer   describeService
 	losses      lossFinder
 	checkpoints checkpointService
+	secrets     *secret.Service
 }
 
 // Update implements the API.
@@ -48,13 +50,18 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 		if err == nil && req.Msg.GetShared() && try.Earlier == nil {
 			err = svc.saveForSharing(ctx, id)
 		}
-		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg, by: caller.Name(ctx)}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil
+		u, resizes := &update{Attempt: try, term: t, repo: svc.repo, id: id, req: req.Msg, by: caller.Name(ctx)}, req.Msg.MemoryBytes != 0 || req.Msg.Cpus != nil || req.Msg.Outbound != nil || req.Msg.Inject != nil
 		defer t.Update(func(tx leader.Tx) { tx.Withhold(id, -u.lowered) })
 		if err == nil && resizes {
 			err = svc.prepareResize(ctx, u)
 		}
+		if v, _ := t.Actor(id); err == nil && req.Msg.Inject != nil {
+			u.authority, err = svc.secrets.Admit(ctx, spec.Tenant(v.Spec.Name), req.Msg.Inject.Rules)
+		}
 		if err == nil {
-			err = u.run(ctx)
+			if err = u.run(ctx); req.Msg.Inject != nil {
+				svc.secrets.RulesChanged(id)
+			}
 		}
 		if err == nil && resizes {
 			err = svc.finishResize(ctx, u)
@@ -118,6 +125,8 @@ type update struct {
 	id, by string
 	req    *v1.UpdateRequest
 	quota  quota.Amounts
+	// authority goes with the new rules to inject.
+	authority string
 	// expires is the end of the new lifetime.
 	expires time.Time
 	// lowered is the memory that this attempt has taken from the limit. It counts against the quota until the attempt ends.
@@ -223,6 +232,9 @@ func (u *update) store(seen heads.Head) error {
 // heldBy reports whether a has all that the update asks for, with a lifetime that ends no sooner than expires.
 func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
 	m := u.req
+	if m.Inject != nil && !slices.Equal(m.Inject.Rules, a.Inject) {
+		return false
+	}
 	if rules, _ := spec.ParseOutbound(m.Outbound.GetAllow()); m.Outbound != nil && !rules.Equal(a.Outbound) {
 		return false
 	}
@@ -254,6 +266,9 @@ func (u *update) apply(h heads.Head) (spec.Actor, error) {
 		if a.Outbound, err = spec.ParseOutbound(m.Outbound.Allow); err != nil {
 			return a, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+	}
+	if m.Inject != nil {
+		a.Inject, a.Authority = m.Inject.Rules, u.authority
 	}
 	if m.Shared != nil {
 		a.Shared = *m.Shared

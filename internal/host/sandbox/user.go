@@ -46,13 +46,19 @@ func (s *Sandbox) readSaved(path string) io.Reader {
 	var content strings.Builder
 	if found, err := s.Open(path, unix.O_PATH); err == nil {
 		defer found.Close()
-		place, _, _ := s.Locate(int(found.Fd()))
-		if info, err := found.Stat(); err == nil && info.Mode().IsRegular() && place != Elsewhere {
-			if f, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", found.Fd()), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-				defer f.Close()
-				_, _ = io.CopyN(&content, f, maxUserFile) // A name that was not read is not found.
-			}
+		if f, err := s.reopenSaved(found, os.O_RDONLY); err == nil {
+			defer f.Close()
+			_, _ = io.CopyN(&content, f, maxUserFile) // A name that was not read is not found.
 		}
 	}
 	return strings.NewReader(content.String())
+}
+
+// reopenSaved opens nothing but a regular file of the actor, and never waits for a lease.
+func (s *Sandbox) reopenSaved(found *os.File, flags int) (*os.File, error) {
+	place, _, _ := s.Locate(int(found.Fd()))
+	if info, err := found.Stat(); err != nil || !info.Mode().IsRegular() || place == Elsewhere {
+		return nil, fmt.Errorf("%s is no regular file that is saved", found.Name())
+	}
+	return os.OpenFile(fmt.Sprint("/proc/self/fd/", found.Fd()), flags|unix.O_NONBLOCK, 0)
 }

@@ -57,7 +57,7 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 			login = []string{"HOME=" + home}
 		}
 	}
-	cmd.Env = spec.MergeEnv(defaults, image.Env, login, in.record.Spec.Env, s.Env)
+	cmd.Env = spec.MergeEnv(defaults, in.trust(), image.Env, login, in.record.Spec.Env, s.Env)
 	return cmd, nil
 }
 

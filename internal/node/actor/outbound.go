@@ -30,7 +30,7 @@ func (in *parts) restrictAsBefore() error {
 		return err
 	}
 	in.sizing.outbound = rules
-	return in.guard.Apply(rules)
+	return errors.Join(in.injectAsBefore(), in.guard.Apply(rules))
 }
 
 // restrictLocked gives the instance other rules. A head has none only if it has never had any, or is from a backup.

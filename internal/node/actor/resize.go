@@ -124,7 +124,7 @@ func (in *parts) resize(a spec.Actor) error {
 	s, l := &in.sizing, limitsOf(a)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := in.restrictLocked(a.Outbound); err != nil || l == s.wanted {
+	if err := errors.Join(in.restrictLocked(a.Outbound), in.injectLocked(injectedHostsOf(a))); err != nil || l == s.wanted {
 		return err
 	}
 	if l.CPUs != s.wanted.CPUs {
@@ -166,9 +166,9 @@ func (in *saver) keepLimits() {
 		_ = in.approach(wanted.Memory) // The next round tries again.
 		in.sizing.mu.Unlock()
 		// The writer's head is that of its last commit, and may be the older.
-		if committed := in.writer.Load().Head().Spec; limitsOf(committed) == wanted && committed.Outbound.Equal(outbound) {
+		if committed := in.writer.Load().Head().Spec; limitsOf(committed) == wanted && committed.Outbound.Equal(outbound) && injectedHostsOf(committed).equal(in.injectedHosts()) {
 			seen = committed
-		} else if limitsOf(committed) != limitsOf(seen) || !committed.Outbound.Equal(seen.Outbound) {
+		} else if limitsOf(committed) != limitsOf(seen) || !committed.Outbound.Equal(seen.Outbound) || !slices.Equal(committed.Inject, seen.Inject) {
 			ctx, cancel := context.WithTimeout(in.ctx, patience)
 			if in.resizeUnless(ctx, in.sizing.newerThan) == nil {
 				seen = committed

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/miekg/dns"
 
@@ -23,6 +24,8 @@ type Guard struct {
 	// path keeps the lookups for the next worker.
 	path  string
 	netns func() (*os.File, error)
+	// injected has the hosts of [Guard.Inject].
+	injected atomic.Pointer[spec.Outbound]
 
 	mu      sync.Mutex // Guards the rest, and is taken before the node's locks.
 	rules   *spec.Outbound

@@ -239,9 +239,9 @@ func (a *Attempt) Pass() {
 	}
 }
 
-// Decline is Pass, except that an actor which that would refuse is left to try again.
+// Decline is Pass, except that an actor which that would refuse, or leave without its headers, is left to try again.
 func (a *Attempt) Decline() {
-	if !a.by.node.relaysOnly(a.Actor, a.To.Addr()) {
+	if !a.by.node.relaysOnly(a.Actor, a.To.Addr()) && !a.Injected() {
 		a.Pass()
 	}
 }

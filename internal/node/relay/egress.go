@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/inject"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -58,6 +59,7 @@ type egress struct {
 	ctx, stopping context.Context
 	node          *Node            // has no holder
 	controllers   *rpc.Controllers // or nil
+	injector      *inject.Injector // nil without controllers
 	retained      tunnel.RetentionPool
 	counts        egressCounts
 	// retiring is set once a node that is stopping lets no further request begin, to the silence that shows the end of all replies.
@@ -103,6 +105,10 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	if controllers, err := rpc.NewControllers(config.Identity, config.Controllers); err == nil { // Otherwise that watch says so.
 		defer controllers.Drop()
 		e.controllers = controllers
+		if err := e.openInjector(); err != nil {
+			stop(err)
+			return err
+		}
 		go e.watchOrphans(controllers)
 		go e.announce(controllers)
 	}
@@ -110,7 +116,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	for pattern, serve := range map[string]http.HandlerFunc{
 		tunnel.ConnectPattern: e.serveConnect, tunnel.ForwardPattern: e.serveResume, tunnel.ReadyPattern: e.serveReady,
 		tunnel.DismissPattern: e.serveDismiss, tunnel.AdoptPattern: e.serveAdopt, tunnel.ForgetPattern: e.serveForget,
-		tunnel.DoomedPattern: e.serveDoomed,
+		tunnel.DoomedPattern: e.serveDoomed, tunnel.InjectPattern: e.serveConnect,
 	} {
 		mux.Handle(pattern, rpc.Only(serve, pki.Worker))
 	}
@@ -196,7 +202,11 @@ func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
 		if _, admitted := e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless), nil); !admitted {
 			return tunnel.ErrReset
 		}
-		c, err := e.connect(req.Context(), req.Header.Get(tunnel.TenantHeader), req.Header.Values(tunnel.SiteHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
+		dial, crowded := farDialer(e.dialPlain), tunnel.ErrRefused // The actor then connects directly.
+		if _, worker := pki.Peer(req.TLS); req.Pattern == tunnel.InjectPattern {
+			dial, crowded = e.dialInjecting(worker), tunnel.ErrCrowded
+		}
+		c, err := e.connect(req.Context(), dial, crowded, req.Header.Get(tunnel.TenantHeader), req.Header.Values(tunnel.SiteHeader), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
 		if err != nil {
 			return err
 		}
@@ -209,12 +219,12 @@ func caller(req *http.Request) (id string, epoch uint64) {
 	return req.PathValue("id"), epoch
 }
 
-func (e *egress) connect(ctx context.Context, tenant string, sites []string, r record) (_ *conn, err error) {
+func (e *egress) connect(ctx context.Context, dial farDialer, crowded error, tenant string, sites []string, r record) (_ *conn, err error) {
 	owner := fair.Owner{Tenant: tenant, Name: r.Actor}
 	free := e.node.places.TryFor(owner)
 	if free == nil {
 		e.counts.refused.Add(1)
-		return nil, tunnel.ErrRefused // The actor then connects directly.
+		return nil, crowded
 	}
 	defer func() {
 		if err != nil {
@@ -223,9 +233,9 @@ func (e *egress) connect(ctx context.Context, tenant string, sites []string, r r
 	}()
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
-	far, err := e.Dial(ctx, r.Remote)
+	far, err := dial(ctx, owner, r.Remote)
 	if err != nil {
-		return nil, tunnel.ErrRefused
+		return nil, err
 	}
 	fd, err := release(far)
 	if err != nil {

@@ -23,7 +23,7 @@ func TestAnActorHasOnlyItsShareOfAnEgressNode(t *testing.T) {
 	streams := 0
 	connect := func(actor string) error {
 		streams++
-		_, err := e.connect(t.Context(), "", nil, record{Role: forwarded, Stream: fmt.Sprint(streams), Actor: actor, Epoch: 1})
+		_, err := e.connect(t.Context(), e.dialPlain, tunnel.ErrRefused, "", nil, record{Role: forwarded, Stream: fmt.Sprint(streams), Actor: actor, Epoch: 1})
 		return err
 	}
 	check(t, errors.Join(connect("greedy"), connect("greedy")))

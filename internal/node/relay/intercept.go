@@ -38,7 +38,7 @@ func (n *Node) intercepted(a *network.Attempt) {
 			break
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, connectTime+patience)
-		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant}
+		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant, Injected: a.Injected()}
 		var transport net.Conn
 		err := s.adoptAt(ctx, address) // The call would reset what has yet to be claimed.
 		if err == nil || errors.Is(err, tunnel.ErrReset) {
@@ -51,6 +51,8 @@ func (n *Node) intercepted(a *network.Attempt) {
 			return
 		case s.ctx.Err() != nil || errors.Is(err, tunnel.ErrReset): // A later instance has replaced it.
 			return
+		case errors.Is(err, tunnel.ErrCrowded):
+			continue
 		case errors.Is(err, tunnel.ErrRefused):
 			a.Pass()
 			return

@@ -48,7 +48,7 @@ func callHTTP2(t *testing.T, scheme string, window int, serve http.HandlerFunc) 
 	e.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
 		return net.Dial("tcp", model.Listener.Addr().String())
 	}
-	c, err := e.connect(t.Context(), "", nil, record{Role: forwarded, Actor: "a", Epoch: 1})
+	c, err := e.connect(t.Context(), e.dialPlain, tunnel.ErrRefused, "", nil, record{Role: forwarded, Actor: "a", Epoch: 1})
 	check(t, err)
 	actor := tunnel.NewPipe(t.Context())
 	go func() { // Like a worker, it calls again after a stall.

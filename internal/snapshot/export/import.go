@@ -42,6 +42,7 @@ type Import struct {
 // Spec returns that of the actor under a new name. It must be called before [Import.Store].
 func (im *Import) Spec(ctx context.Context, name string) (spec.Actor, error) {
 	actor, image := im.Header.Spec, im.Header.Image
+	actor.Inject, actor.Authority = nil, "" // No file chooses where its importer's secrets go.
 	if actor.Name, actor.Shared, actor.WakeAt = name, false, (time.Time{}); actor.Image == "" {
 		return actor, nil
 	}

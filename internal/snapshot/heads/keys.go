@@ -16,6 +16,7 @@ type privateSpec struct {
 	Args      []string `json:"args,omitempty"`
 	Env       []string `json:"env,omitempty"`
 	URLSecret string   `json:"url_secret,omitempty"`
+	Inject    []string `json:"inject,omitempty"`
 	// TrialArgs are those of [Trial].
 	TrialArgs []string `json:"trial_args,omitempty"`
 	// Commands are those of [Head].
@@ -23,11 +24,11 @@ type privateSpec struct {
 }
 
 func privateOf(h *Head) privateSpec {
-	return privateSpec{slices.Clone(h.Spec.Args), slices.Clone(h.Spec.Env), h.Spec.URLSecret, h.Trial.args(), h.Commands}
+	return privateSpec{slices.Clone(h.Spec.Args), slices.Clone(h.Spec.Env), h.Spec.URLSecret, slices.Clone(h.Spec.Inject), h.Trial.args(), h.Commands}
 }
 
 func (p privateSpec) into(h *Head) {
-	h.Spec.Args, h.Spec.Env, h.Spec.URLSecret, h.Commands = p.Args, p.Env, p.URLSecret, p.Commands
+	h.Spec.Args, h.Spec.Env, h.Spec.URLSecret, h.Spec.Inject, h.Commands = p.Args, p.Env, p.URLSecret, p.Inject, p.Commands
 	if h.Trial != nil {
 		h.Trial = new(*h.Trial) // Copies of a head share it.
 		h.Trial.Args = p.TrialArgs
@@ -36,7 +37,7 @@ func (p privateSpec) into(h *Head) {
 
 func (p privateSpec) isOf(h *Head) bool {
 	a := h.Spec
-	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret && slices.Equal(p.TrialArgs, h.Trial.args()) &&
+	return slices.Equal(p.Args, a.Args) && slices.Equal(p.Env, a.Env) && p.URLSecret == a.URLSecret && slices.Equal(p.Inject, a.Inject) && slices.Equal(p.TrialArgs, h.Trial.args()) &&
 		slices.EqualFunc(p.Commands, h.Commands, Command.equal)
 }
 

@@ -1,5 +1,5 @@
 // Package templates stores what tenants' templates and their builds consist of, apart from images: small records that change by
-// compare-and-swap, and files that are written once. It gives them no meaning.
+// compare-and-swap, and files that are written once. It gives them no meaning. Tenants' secrets are such records too.
 //
 // Each has keys of its own, which the cluster's key wraps. Only controllers use it.
 package templates
@@ -34,6 +34,8 @@ const (
 	// Inputs are the files that builds copy, and Steps what they have made.
 	Inputs Kind = "inputs"
 	Steps  Kind = "steps"
+	// Secrets has a record for each tenant. It is never stored in plain text, and lies where no worker may read.
+	Secrets Kind = "secrets"
 )
 
 // keep says for how long a record of each kind outlasts its last use.
@@ -66,7 +68,15 @@ type storedRecord struct {
 	Used  time.Time       `json:"used"`
 }
 
-func (k Kind) prefix() string { return recordsPrefix + string(k) + "/@" }
+func (k Kind) prefix() string {
+	if k == Secrets {
+		return "access/secrets/@"
+	}
+	return recordsPrefix + string(k) + "/@"
+}
+
+// ErrPlain means that a record must be encrypted, and that none of the cluster's keys is in use.
+var ErrPlain = errors.New("the cluster has no key")
 
 // Get reads a record, which need not exist.
 func (s *Store) Get(ctx context.Context, kind Kind, tenant, name string) (Record, error) {
@@ -106,6 +116,8 @@ func (s *Store) swap(ctx context.Context, r Record) (err error) {
 		return err
 	} else if ring != nil {
 		stored.Value = ring.Own(r.key).Encrypt(nil, r.Value)
+	} else if strings.HasPrefix(r.key, Secrets.prefix()) {
+		return ErrPlain
 	}
 	if r.File.Keys != (keyring.Wrapped{}) {
 		if stored.File.Keys, err = s.keys.Rewrap(r.File.Prefix, r.File.Keys); err != nil {
@@ -193,7 +205,7 @@ func (s *Store) list(ctx context.Context, kind Kind, under string) (all []Record
 
 // Rewrap puts all records and files under the cluster's key in use.
 func (s *Store) Rewrap(ctx context.Context) error {
-	for _, kind := range []Kind{Tags, Builds, Inputs, Steps} {
+	for _, kind := range []Kind{Tags, Builds, Inputs, Steps, Secrets} {
 		all, err := s.All(ctx, kind)
 		if err != nil {
 			return err

@@ -22,6 +22,7 @@ from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, SandboxState
 from .pty import Pty, PtySize
 from .records import FeedRecord, read_feed
 from .sandbox import Sandbox
+from .secrets import Secret, SecretInfo
 from .templates import Template, TemplateInfo
 from .watch import FilesystemEvent, FilesystemEventType, WatchHandle
 
@@ -54,6 +55,8 @@ __all__ = [
     "SandboxPaginator",
     "SandboxQuery",
     "SandboxState",
+    "Secret",
+    "SecretInfo",
     "Template",
     "TemplateInfo",
     "TimeoutException",

@@ -20,16 +20,26 @@ _WAIT_STEP = 0.5
 _KEEP_ALIVE = 'trap "" HUP INT QUIT TERM USR1 USR2; echo -n stet-keep >/proc/self/comm; while : | read _ <>/proc/self/fd/0; [ $? -gt 128 ]; do :; done'
 
 
-def _own(envs: Mapping[str, str] | None, memory_mb: int, cpus: float | None, metadata: Mapping[str, str] | None, outbound: Sequence[str] | None) -> Message:
+def _own(
+    envs: Mapping[str, str] | None,
+    memory_mb: int,
+    cpus: float | None,
+    metadata: Mapping[str, str] | None,
+    outbound: Sequence[str] | None,
+    inject: Sequence[str] | None,
+) -> Message:
     """Returns the settings that are given, and no others: a controller of the release before refuses their names."""
     if isinstance(outbound, str):
         raise failure("invalid_argument", "outbound is a list of host names, addresses and ranges: give [] for none")
+    if isinstance(inject, (str, Mapping)):
+        raise failure("invalid_argument", "inject is a list of rules, each HOST=HEADER: TEXT: give [] for none")
     settings = {
         "env": pairs("envs", envs) or None,
         "memoryBytes": memory_mb << 20 or None,
         "cpus": cpus,
         "labels": dict(metadata) if metadata else None,
         "outbound": None if outbound is None else {"allow": [*outbound]},
+        "inject": None if inject is None else {"rules": [*inject]},
     }
     return {name: value for name, value in settings.items() if value is not None}
 
@@ -74,6 +84,7 @@ class Sandbox:
         metadata: Mapping[str, str] | None = None,
         allow_internet_access: bool = True,
         outbound: Sequence[str] | None = None,
+        inject: Sequence[str] | None = None,
         durable_connections: bool = False,
         secure: bool = True,
         durable: bool = True,
@@ -84,6 +95,7 @@ class Sandbox:
         It lives until it is killed, `cmd` ends or `timeout` seconds have passed. After `idle_after` idle seconds it sleeps until its next use.
         With `durable_connections`, all that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection.
         `outbound` lists all the host names, such as *.example.org, and the ranges that it may reach.
+        Each rule in `inject`, such as "api.example.com=Authorization: Bearer ${NAME}", sets a header of its HTTPS requests, outside the sandbox.
         """
         if outbound and not allow_internet_access:
             raise failure("invalid_argument", "outbound allows what allow_internet_access forbids: leave one out")
@@ -105,7 +117,7 @@ class Sandbox:
             "labels": dict(metadata or {}),
             "durableConnections": durable_connections or None,
             "outbound": None if allow_internet_access else {},
-            **_own(None, 0, None, None, outbound),
+            **_own(None, 0, None, None, outbound, inject),
         }
         sandbox._call("Run", spec=spec)
         return sandbox
@@ -122,13 +134,15 @@ class Sandbox:
         timeout: float | None = None,
         metadata: Mapping[str, str] | None = None,
         outbound: Sequence[str] | None = None,
+        inject: Sequence[str] | None = None,
         durable: bool = True,
         connection: Connection | None = None,
     ) -> Sandbox:
         """Starts a copy of a sandbox that an admin has shared, with its processes. The settings are those of `fork`."""
         sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
         lifetime = None if timeout is None else duration(timeout)
-        sandbox._call("Fork", name="", template=template, newName=sandbox.sandbox_id, lifetime=lifetime, **_own(envs, memory_mb, cpus, metadata, outbound))
+        settings = _own(envs, memory_mb, cpus, metadata, outbound, inject)
+        sandbox._call("Fork", name="", template=template, newName=sandbox.sandbox_id, lifetime=lifetime, **settings)
         return sandbox
 
     @classmethod
@@ -181,11 +195,17 @@ class Sandbox:
         self._call("Update", lifetime=duration(timeout))
 
     def update(
-        self, *, memory_mb: int = 0, cpus: float | None = None, metadata: Mapping[str, str | None] | None = None, outbound: Sequence[str] | None = None
+        self,
+        *,
+        memory_mb: int = 0,
+        cpus: float | None = None,
+        metadata: Mapping[str, str | None] | None = None,
+        outbound: Sequence[str] | None = None,
+        inject: Sequence[str] | None = None,
     ) -> SandboxInfo:
-        """Changes limits, outbound rules and metadata while the sandbox runs. With 0 `cpus` it gets a fair share, and a value of None removes its key."""
+        """Changes limits, rules and metadata while the sandbox runs. With 0 `cpus` it gets a fair share, and a value of None removes its key."""
         labels = dict(metadata or {})
-        settings = _own(None, memory_mb, cpus, {key: value for key, value in labels.items() if value is not None}, outbound)
+        settings = _own(None, memory_mb, cpus, {key: value for key, value in labels.items() if value is not None}, outbound, inject)
         return info(self._call("Update", removeLabels=[key for key, value in labels.items() if value is None], **settings)["actor"])
 
     def restart(self, cmd: str | Sequence[str] | None = None) -> None:
@@ -255,6 +275,7 @@ class Sandbox:
         cpus: float | None = None,
         metadata: Mapping[str, str] | None = None,
         outbound: Sequence[str] | None = None,
+        inject: Sequence[str] | None = None,
     ) -> Sandbox:
         """Starts a copy of the sandbox as it is now, or of a kept generation.
 
@@ -262,7 +283,7 @@ class Sandbox:
         """
         copy = Sandbox(name or f"sandbox-{new_id()}", self._connection, self._durable)
         number = self._number(generation) if generation else 0
-        self._call("Fork", newName=copy.sandbox_id, generation=number, **_own(envs, memory_mb, cpus, metadata, outbound))
+        self._call("Fork", newName=copy.sandbox_id, generation=number, **_own(envs, memory_mb, cpus, metadata, outbound, inject))
         return copy
 
     def export(self, path: str | os.PathLike[str], generation: int | str = 0) -> int:

@@ -20,5 +20,7 @@ export { Pty } from "./pty.js";
 export type { PtyOutput } from "./pty.js";
 export { Sandbox } from "./sandbox.js";
 export type { ConnectOptions, CopyOptions, ListOptions, SandboxInfo, SandboxOptions, UpdateOptions } from "./sandbox.js";
+export { Secret } from "./secrets.js";
+export type { SecretInfo, SecretOptions, SetSecretOptions } from "./secrets.js";
 export { Template } from "./templates.js";
 export type { BuildOptions, TemplateInfo, TemplateOptions } from "./templates.js";

@@ -57,17 +57,19 @@ export interface SandboxOptions extends ConnectOptions {
   allowInternetAccess?: boolean;
   /** All the host names, such as *.example.org, and the ranges that it may reach. */
   outbound?: string[];
+  /** Each rule, such as "api.example.com=Authorization: Bearer ${NAME}", sets a header of its HTTPS requests, outside the sandbox. */
+  inject?: string[];
   /** All that it sends waits for a checkpoint, so no failover repeats an effect or ends a connection. */
   durableConnections?: boolean;
 }
 
 /** A copy inherits the settings that are left out. */
-export interface CopyOptions extends Pick<SandboxOptions, "name" | "memoryMB" | "cpus" | "timeoutMs" | "metadata" | "outbound"> {
+export interface CopyOptions extends Pick<SandboxOptions, "name" | "memoryMB" | "cpus" | "timeoutMs" | "metadata" | "outbound" | "inject"> {
   /** For its later commands. */
   envs?: Record<string, string>;
 }
 
-export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" | "metadata" | "outbound"> {
+export interface UpdateOptions extends Pick<SandboxOptions, "memoryMB" | "cpus" | "metadata" | "outbound" | "inject"> {
   /** The keys of the metadata to remove. */
   removeMetadata?: string[];
 }
@@ -77,7 +79,7 @@ export interface ListOptions extends Pick<ConnectOptions, "connection"> {
   query?: { metadata?: Record<string, string>; state?: ("running" | "suspended")[] };
 }
 
-const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings", outbound: "object" } as const;
+const limitKinds = { memoryMB: "number", cpus: "number", metadata: "plain object of strings", outbound: "object", inject: "object" } as const;
 const copyKinds = { ...limitKinds, name: "string", envs: "object", timeoutMs: "number" } as const;
 const connectKinds = { durable: "boolean", connection: "object" } as const;
 const createKinds = {
@@ -94,6 +96,7 @@ const createKinds = {
   metadata: "plain object of strings",
   allowInternetAccess: "boolean",
   outbound: "object",
+  inject: "object",
   durableConnections: "boolean",
 } as const;
 
@@ -145,7 +148,7 @@ function duration(ms = 0): string {
 }
 
 // What is not given is not sent: a controller of the release before refuses those names.
-function settings({ envs, memoryMB, cpus, timeoutMs, metadata, outbound }: CopyOptions): object {
+function settings({ envs, memoryMB, cpus, timeoutMs, metadata, outbound, inject }: CopyOptions): object {
   return {
     env: envs && environment(envs),
     memoryBytes: memoryMB && memoryMB * 2 ** 20,
@@ -153,6 +156,7 @@ function settings({ envs, memoryMB, cpus, timeoutMs, metadata, outbound }: CopyO
     lifetime: timeoutMs === undefined ? undefined : duration(timeoutMs),
     labels: metadata,
     outbound: outbound && { allow: outbound },
+    inject: inject && { rules: inject },
   };
 }
 
@@ -198,6 +202,7 @@ export class Sandbox {
       labels: options.metadata,
       durableConnections: options.durableConnections,
       outbound: options.allowInternetAccess === false ? {} : options.outbound && { allow: options.outbound },
+      inject: options.inject && { rules: options.inject },
     };
     await sandbox.call("Run", { spec });
     return sandbox;
@@ -287,7 +292,7 @@ export class Sandbox {
     await this.call("Update", { lifetime: duration(timeoutMs) });
   }
 
-  /** Changes limits, outbound rules and metadata while the sandbox runs. With 0 cpus it gets a fair share. */
+  /** Changes limits, rules and metadata while the sandbox runs. With 0 cpus it gets a fair share. */
   async update(options: UpdateOptions): Promise<SandboxInfo> {
     checkOptions(options, { ...limitKinds, removeMetadata: "object" });
     return info((await this.call<{ actor: Actor }>("Update", { ...settings(options), removeLabels: options.removeMetadata })).actor);

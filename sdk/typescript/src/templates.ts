@@ -62,7 +62,7 @@ function info(t: Described): TemplateInfo {
 }
 
 /** Tells whether a call has found what it is about. */
-async function found(call: Promise<unknown>): Promise<boolean> {
+export async function found(call: Promise<unknown>): Promise<boolean> {
   try {
     await call;
     return true;
@@ -109,7 +109,7 @@ async function follow(connection: Connection, id: string, onLog?: (line: string)
   }
 }
 
-function connectionIn(options: TemplateOptions): Connection {
+export function connectionIn(options: TemplateOptions): Connection {
   checkOptions(options, { connection: "object" });
   return options.connection ?? new Connection();
 }

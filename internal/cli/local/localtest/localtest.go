@@ -36,6 +36,8 @@ type Cluster struct {
 	// World is where actors' connections go. They reach a listener in
 	// World.Outside at networktest.Public, and every name resolves to that.
 	World *networktest.World
+	// MoreEnv has further variables for stet, and so for the nodes that it starts.
+	MoreEnv []string
 
 	t      testing.TB
 	binary string
@@ -106,6 +108,7 @@ func (c *Cluster) Tenant(name string) *Cluster {
 // Env returns the environment in which stet acts on this cluster.
 func (c *Cluster) Env() []string {
 	env := append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY=")
+	env = append(env, c.MoreEnv...)
 	for name, value := range c.token {
 		env = append(env, name+"="+value)
 	}
