@@ -38,10 +38,11 @@ func (s *Cache) Store(ctx context.Context, claimed heads.Head, p heads.Provision
 
 	w := repo.writerOn(heads.Tagged{Head: claimed}, claimed.Ring, base)
 	repo.learnMargins(ctx)
+	w.short.Store(repo.Room(ctx) >= blob.Short)
 	u, err := w.store(ctx, base, p.Generation, from.since(base, emptied, cut), func(packer *packer) (*draft, error) {
 		packer.uploads.SetLimit(takeoverUploads)
 		d := from.draft(format.Index{})
-		_, err := d.empty(packer, emptied, 0)
+		_, err := d.empty(packer, emptied, w.deadPercent(packer))
 		return d, err
 	})
 	if err != nil {

@@ -178,19 +178,27 @@ func TestWhatAProvisionalCutOutlasts(t *testing.T) {
 	}
 }
 
-func TestATakeoverStoresOnlyWhatIsLive(t *testing.T) {
-	p := newPair(t)
-	p.write("m", 0, 400, 3)
-	p.spoolCut()
-	for i := range uint64(100) { // A quarter of each frame dies.
-		p.write("m", 4*i, 1, 5)
-	}
-	p.deliver(p.spoolCut())
-	backlog, _ := p.Backlog()
-	cut := p.claim()
-	_, stats, err := p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
-	if must(t, err); stats.StoredBytes > backlog.StoredBytes*11/10 {
-		t.Errorf("it stores %d bytes, and %d are live", stats.StoredBytes, backlog.StoredBytes)
+func TestATakeoverStoresDeadPagesOnlyInFramesThatAreMostlyLive(t *testing.T) {
+	for _, c := range []struct {
+		deadQuarters uint64
+		room         blob.Room
+		merged       bool
+	}{{1, blob.Short, true}, {3, 0, true}, {1, 0, false}} {
+		p := newPair(t)
+		p.whole = true
+		p.write("m", 0, 400, 3)
+		p.spoolCut()
+		for i := range uint64(100) {
+			p.write("m", 4*i, c.deadQuarters, 5)
+		}
+		p.deliver(p.spoolCut())
+		p.store.SetRoom(c.room)
+		backlog, _ := p.Backlog()
+		cut := p.claim()
+		_, stats, err := p.follower.Store(bg, p.storedHead(), cut, blob.Direct)
+		if must(t, err); stats.StoredBytes <= backlog.StoredBytes*11/10 != c.merged {
+			t.Errorf("%+v: it stores %d bytes, and %d are live", c, stats.StoredBytes, backlog.StoredBytes)
+		}
 	}
 }
 
