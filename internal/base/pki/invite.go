@@ -20,7 +20,7 @@ func (a *Authority) Invite(node string, until time.Time) (*Identity, error) {
 	return a.IssueUntil(Joiner, node, until)
 }
 
-// JoinKey returns the key of the token that has this identity. Secret is the store's secret key, or a controller's.
+// JoinKey returns the key of the token that has this identity. Secret is one that the operator and every controller have.
 func (id *Identity) JoinKey(secret string) [JoinKeySize]byte { return joinKey(id.pair.Leaf, secret) }
 
 // PeerJoinKey is [Identity.JoinKey] for the other end of a connection. It returns false

@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 // MaxInvitation is the longest that a token may stay valid.
@@ -31,11 +32,15 @@ func (c *Cluster) Invite(bundle File, name string, valid time.Duration) (string,
 	if valid <= 0 || valid > MaxInvitation {
 		return "", fmt.Errorf("a token cannot last %v: give a time of up to %v", valid, MaxInvitation)
 	}
+	secret := keyring.SharedSecret(c.Shared.S3SecretKey, c.Keys)
+	if secret == "" {
+		return "", errors.New("a token would never expire, as this cluster has neither S3 keys nor a key of its own: run 'stet key new', or issue a bundle")
+	}
 	id, err := c.authority.Invite(name, time.Now().Add(valid))
 	if err != nil {
 		return "", err
 	}
-	sealed := newSeal(id.JoinKey(c.Shared.S3SecretKey)).Seal(nil, nil, bundle.Encode(), nil)
+	sealed := newSeal(id.JoinKey(secret)).Seal(nil, nil, bundle.Encode(), nil)
 	return File{Controllers: c.Shared.Controllers, Identity: string(id.PEM()), Sealed: base64.StdEncoding.EncodeToString(sealed)}.Token(), nil
 }
 
@@ -73,7 +78,7 @@ func (f File) Redeem(ctx context.Context, dir string, waiting func(error)) (File
 	}
 	switch {
 	case text == nil && first:
-		return File{}, errors.New("the controllers have another s3-secret-key than the token was made with: issue a new one")
+		return File{}, errors.New("the controllers have another s3-secret-key, or without one another oldest cluster key or release, than the token was made with: issue a new one")
 	case text == nil:
 		return File{}, fmt.Errorf("the token's key in %s is damaged: issue a new token", path)
 	case first:

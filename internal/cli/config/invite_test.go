@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"net"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
 func must[T any](v T, err error) T {
@@ -62,5 +64,23 @@ func TestATokenNeedsAControllerOnce(t *testing.T) {
 		if _, err := c.Invite(want, "w", valid); err == nil {
 			t.Errorf("a token lasts %v", valid)
 		}
+	}
+}
+
+func TestATokenDoesNotOpenItselfWithoutS3Keys(t *testing.T) {
+	c := must(NewCluster([]string{"127.0.0.1"}, []string{"a", "b", "c"}))
+	bundle := must(c.Issue(pki.Worker, "w", "10.0.0.9"))
+	c.Shared.S3AccessKey, c.Shared.S3SecretKey = "", ""
+	token := must(load(t, must(c.Invite(bundle, "w", time.Hour))))
+	opens := func(secret string) bool {
+		_, err := newSeal(must(pki.Parse([]byte(token.Identity))).JoinKey(secret)).Open(nil, nil, must(base64.StdEncoding.DecodeString(token.Sealed)), nil)
+		return err == nil
+	}
+	if opens("") || !opens(keyring.SharedSecret("", append(c.Keys, keyring.NewKey(1)))) {
+		t.Error("the token's key is not one that only controllers can make")
+	}
+	c.Keys = nil
+	if _, err := c.Invite(bundle, "w", time.Hour); err == nil {
+		t.Error("a cluster without any secret has made a token")
 	}
 }

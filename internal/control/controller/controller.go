@@ -139,16 +139,17 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	link, voter := front.NewLink(clients.Controllers, db.Ready), front.NewVoter(config.Name, config.Advertise)
 	revocations := revocation.Lists{Store: store, Identity: config.Identity}
 	streams := proxy.New(proxy.Config{Leader: link, Workers: clients.Workers, Logs: logs, Repo: repo, Tenant: caller.Tenant, Qualify: front.Qualify})
+	shared := keyring.SharedSecret(config.Store.SecretKey, config.Keys)
 	handler := front.Handler(front.Config{
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},
-		Rejoin: db.Rejoin, JoinSecret: config.Store.SecretKey,
+		Rejoin: db.Rejoin, JoinSecret: shared,
 	})
 	own, err := client.New(client.Config{Controllers: []string{config.Advertise}, Identity: config.Identity.PEM()})
 	if err != nil {
 		return err
 	}
 	defer own.Close()
-	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: config.sharedSecret(), Share: front.NewShares()})
+	sandboxes, err := e2b.New(e2b.Config{Identity: config.Identity, Address: config.Advertise, Secret: shared, Share: front.NewShares()})
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -29,15 +27,4 @@ func requireKey(ctx context.Context, keys *keyring.Cluster, store blob.Store) er
 		}
 	}
 	return nil
-}
-
-// sharedSecret returns one that every controller has, and no user. Without a key to the store, as when each machine has credentials
-// of its own, it is the cluster's oldest key, which stays when a newer one is added.
-func (c Config) sharedSecret() string {
-	if c.Store.SecretKey != "" || len(c.Keys) == 0 {
-		return c.Store.SecretKey
-	}
-	return slices.MinFunc(c.Keys, func(a, b keyring.Key) int {
-		return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.ID(), b.ID()))
-	}).Text()
 }

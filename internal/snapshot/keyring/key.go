@@ -1,9 +1,11 @@
 package keyring
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -29,6 +31,15 @@ func (k Key) String() string { return k.ID() }
 
 // Text returns the key as one word, which is secret. The ID in it also serves as a checksum.
 func (k Key) Text() string { return fmt.Sprintf("stetkey-%s-%x", k.ID(), k.secret[:]) }
+
+// SharedSecret returns one that every controller and the operator have, and no user, or "" if there is none. Without a key to the store,
+// as when each machine has credentials of its own, it is the cluster's oldest key, which stays when a newer one is added.
+func SharedSecret(storeSecret string, keys []Key) string {
+	if storeSecret != "" || len(keys) == 0 {
+		return storeSecret
+	}
+	return slices.MinFunc(keys, func(a, b Key) int { return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.ID(), b.ID())) }).Text()
+}
 
 // ParseKey undoes [Key.Text]. Its error repeats nothing of the text.
 func ParseKey(text string) (Key, error) {
