@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/kernfile"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -31,7 +31,7 @@ type inputs struct {
 func (t *Tree) inputs() inputs {
 	var packets []byte
 	_ = t.config.Sandbox.InProc(func(dir string) (err error) { // A sandbox that is gone has no cut.
-		packets, err = os.ReadFile(dir + "/net/dev")
+		packets, err = kernfile.Read(dir + "/net/dev")
 		return err
 	})
 	return inputs{t.moved.Load(), string(packets)}

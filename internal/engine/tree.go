@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/kernfile"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/engine/fds"
@@ -326,7 +327,7 @@ func (t *Tree) checkRunnable() error {
 		return sandbox.ErrGone
 	default:
 	}
-	freeze, err := os.ReadFile(filepath.Join(t.config.Sandbox.Cgroup().UnifiedPath(), "cgroup.freeze"))
+	freeze, err := kernfile.Read(filepath.Join(t.config.Sandbox.Cgroup().UnifiedPath(), "cgroup.freeze"))
 	if bytes.HasPrefix(freeze, []byte("1")) {
 		return ErrFrozen
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/kernfile"
 )
 
 // A rush also favours whatever else the process is doing, which could keep every processor from
@@ -68,7 +70,7 @@ func Rush() (done func(), granted bool) {
 func Contended() bool {
 	var runnable int
 	var load float64
-	text, _ := os.ReadFile("/proc/loadavg") // Without it, a rush is the safe choice.
+	text, _ := kernfile.Read("/proc/loadavg") // Without it, a rush is the safe choice.
 	_, err := fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &runnable)
 	return err != nil || 2*runnable > runtime.NumCPU()
 }

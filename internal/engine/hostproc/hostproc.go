@@ -6,14 +6,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/kernfile"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/obstacle"
 )
@@ -41,29 +41,12 @@ type Status struct {
 // ReadFile reads a file under /proc with as few system calls as it can, for use in a
 // pause. If the file's thread is gone, the error wraps [obstacle.Busy].
 func ReadFile(path string) ([]byte, error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, Gone(err))
+	text, err := kernfile.Read(path)
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		failed.Err = Gone(failed.Err)
 	}
-	defer unix.Close(fd)
-	buf := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buf)
-	for b := (*buf)[:0]; ; {
-		b = slices.Grow(b, 4096)
-		*buf = b
-		n, err := unix.Read(fd, b[len(b):cap(b)])
-		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, Gone(err))
-		}
-		if n == 0 {
-			return bytes.Clone(b), nil
-		}
-		b = b[:len(b)+n]
-	}
+	return text, err
 }
-
-// readBuffers keep garbage, and so the collector, out of pauses.
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadStatus returns the status of the thread with the host's id tid.
 func ReadStatus(tid pidns.HostPID) (s Status, err error) {

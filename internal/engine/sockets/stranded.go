@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/kernfile"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -123,7 +123,7 @@ func takeCensus(sb *sandbox.Sandbox) (census, error) {
 	counts := census{}
 	return counts, sb.InProc(func(dir string) error {
 		for family, suffix := range map[int]string{unix.AF_INET: "", unix.AF_INET6: "6"} {
-			text, err := os.ReadFile(dir + "/net/sockstat" + suffix)
+			text, err := kernfile.Read(dir + "/net/sockstat" + suffix)
 			if errors.Is(err, fs.ErrNotExist) { // The host has no IPv6.
 				continue
 			}

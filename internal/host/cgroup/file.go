@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/kernfile"
 	"github.com/stet-run/stet/internal/base/pidns"
 )
 
@@ -31,7 +32,7 @@ func write(dir, file, value string) error {
 
 // readKey reads one number from a file of "key value" lines.
 func readKey(dir, file, key string) (int64, error) {
-	b, err := os.ReadFile(filepath.Join(dir, file))
+	b, err := kernfile.Read(filepath.Join(dir, file))
 	if err != nil {
 		return 0, err
 	}
@@ -45,7 +46,7 @@ func readKey(dir, file, key string) (int64, error) {
 
 // readNumber reads a file of one number.
 func readNumber(dir, file string) (int64, error) {
-	b, err := os.ReadFile(filepath.Join(dir, file))
+	b, err := kernfile.Read(filepath.Join(dir, file))
 	if err != nil {
 		return 0, err
 	}
@@ -55,7 +56,7 @@ func readNumber(dir, file string) (int64, error) {
 func procs(dir string) ([]pidns.HostPID, error) { return readPids(dir, "cgroup.procs") }
 
 func readPids(dir, file string) (pids []pidns.HostPID, err error) {
-	b, err := os.ReadFile(filepath.Join(dir, file))
+	b, err := kernfile.Read(filepath.Join(dir, file))
 	if err != nil {
 		return nil, err
 	}

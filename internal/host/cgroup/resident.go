@@ -2,10 +2,11 @@ package cgroup
 
 import (
 	"bytes"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/stet-run/stet/internal/base/kernfile"
 )
 
 // Resident tells of a group's memory. The kernel may be a few MiB behind.
@@ -33,7 +34,7 @@ func (g *Group) Resident() (r Resident, err error) {
 }
 
 func readStat(dir string) (map[string]int64, error) {
-	text, err := os.ReadFile(filepath.Join(dir, "memory.stat"))
+	text, err := kernfile.Read(filepath.Join(dir, "memory.stat"))
 	stat := make(map[string]int64, bytes.Count(text, []byte("\n")))
 	for line := range strings.Lines(string(text)) {
 		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
