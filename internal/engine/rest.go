@@ -58,12 +58,6 @@ func (t *Tree) mayRest(r *rest, at time.Time, tasks *task.State) {
 	t.rest.Store(r)
 }
 
-// Silent reports whether the last call of Cut succeeded, and no packet and no byte of a stream has passed in or out since.
-func (t *Tree) Silent() bool {
-	r := t.rest.Load()
-	return r != nil && t.inputs() == r.inputs
-}
-
 // Unchanged reports whether the last call of Cut succeeded and still describes the tree: no
 // thread has run its program since, and nothing has reached it from outside. It does not look
 // at the volume. It stops nothing, and in doubt says false. Restore such a cut with the

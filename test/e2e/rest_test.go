@@ -42,11 +42,10 @@ func TestAnUnchangedActorIsNotCutAndAChangedOneIs(t *testing.T) {
 func TestAnActorThatOnlyTicksIsCutSeldomAndOneThatDoesMoreOften(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
-	turns := map[string]string{"ticks": "pass", "writes": "os.write(f, b'x')", "prints": "os.write(1, b'x')", "sends": "s.sendto(b'x', s.getsockname())"}
+	turns := map[string]string{"ticks": "pass", "writes": "os.pwrite(f, os.urandom(2 << 20), 0)", "computes": "sum(range(5000000))"}
 	for name, turn := range turns {
-		c.Run("run", "--name", name, "--", "python3", "-c", `import os, socket, time
-f, s = os.open("log", os.O_CREAT | os.O_WRONLY), socket.socket(type=socket.SOCK_DGRAM)
-s.bind(("127.0.0.1", 0))
+		c.Run("run", "--name", name, "--", "python3", "-c", `import os, time
+f = os.open("log", os.O_CREAT | os.O_WRONLY)
 while not time.sleep(0.1): `+turn)
 	}
 	// A busy host stretches every actor's cadence, so one clear sight of each is enough.

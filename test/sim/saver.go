@@ -224,6 +224,7 @@ func (sv *saver) MaySpool() bool { return sv.in.follower != nil }
 
 func (sv *saver) Deserted() bool       { return sv.in.follower == nil && sv.in.cutHolder != "" }
 func (*saver) Charged() int64          { return 0 }
+func (*saver) Used() time.Duration     { return 0 }
 func (*saver) Hurried() bool           { return false }
 func (*saver) Wasteful() bool          { return false }
 func (*saver) CheckLabel(string) error { return nil }
@@ -233,7 +234,6 @@ func (*saver) SpoolEvicted()           {}
 type client struct{ *saver }
 
 func (c client) Begin(grown uint64) bool { defer c.schedule(); return c.plan.Begin(c.actor, grown) }
-func (c client) MayWait() bool           { return c.plan.MayWait(c.actor) }
 func (c client) Ask()                    { c.plan.Ask(c.actor); c.schedule() }
 func (c client) Hurry()                  { c.plan.Hurry(c.time(), c.actor); c.schedule() }
 func (c client) End(o sched.Outcome)     { c.plan.End(c.time(), c.actor, o); c.schedule() }

@@ -59,7 +59,6 @@ type saver struct {
 	// uploadBegan is when the last Upload step did.
 	uploadBegan time.Time
 	trials      trials
-	pulse       pulse
 	// historyLost says that the volume's saved history is to be dropped.
 	historyLost bool
 	// savedLookups is the version of those in the last cut, or 0 if that has failed.
@@ -228,6 +227,11 @@ type facts struct{ in *saver }
 func (f facts) Charged() int64 {
 	bytes, _ := f.in.sandbox.Cgroup().MemoryUsage() // It fails only as the instance ends.
 	return bytes
+}
+
+func (f facts) Used() time.Duration {
+	used, _ := f.in.sandbox.Cgroup().CPUTime() // It fails only as the instance ends.
+	return used
 }
 
 func (f facts) Backlog() (snapshot.Stats, bool) { return f.in.writer.Load().Backlog() }

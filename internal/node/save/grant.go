@@ -20,7 +20,7 @@ func (m *Machine) takeGrant() {
 	}
 	job := m.jobFor(grant)
 	if job.Purpose != Requested && !grant.Urgent {
-		m.examine(Step{Job: job, MayWait: m.Scheduler().MayWait(), Limit: grant.Limit}, charged)
+		m.examine(Step{Job: job, Limit: grant.Limit}, charged)
 		return
 	}
 	m.charged = charged
@@ -43,7 +43,7 @@ func (m *Machine) jobFor(grant sched.Job) *Job {
 	}}
 }
 
-// examine begins the routine job of s, if the actor has done enough.
+// examine begins the routine job of s, if the actor has changed.
 func (m *Machine) examine(s Step, charged int64) {
 	s.Kind, m.cut.state = Examine, Examining
 	m.do(s, func(r Result) {
@@ -52,8 +52,6 @@ func (m *Machine) examine(s Step, charged int64) {
 		case r.Finding == Unchanged:
 			m.charged = charged
 			m.end(sched.Outcome{Unchanged: true})
-		case r.Finding == Ticking:
-			m.end(sched.Outcome{Ticking: true})
 		case r.Finding == TooLarge || m.OnRequest:
 			m.end(sched.Outcome{})
 		default:
@@ -71,7 +69,7 @@ func (m *Machine) hurry(job *Job) {
 
 // end tells the scheduler that a cut is over. A grant that is still here is from before that cut, which has overtaken it.
 func (m *Machine) end(o sched.Outcome) {
-	m.grant = nil
+	m.grant, o.Used = nil, m.Instance.Used()
 	m.Scheduler().End(o)
 }
 

@@ -12,7 +12,6 @@ import (
 type Scheduler interface {
 	Ask()
 	Begin(grown uint64) bool
-	MayWait() bool
 	Hurry()
 	End(sched.Outcome)
 	Followed(bool)
@@ -24,6 +23,8 @@ type Scheduler interface {
 type Instance interface {
 	// Charged returns the memory that the actor has, page cache included.
 	Charged() int64
+	// Used returns all the processor time that the actor has had.
+	Used() time.Duration
 	// Backlog returns about what committing the newest spooled cut would store, and whether the store lacks such a cut.
 	Backlog() (_ snapshot.Stats, ahead bool)
 	// MaySpool reports whether the instance has a follower, and a spool that can take a cut.

@@ -112,6 +112,7 @@ func (r rigInstance) Backlog() (snapshot.Stats, bool) { return snapshot.Stats{},
 func (r rigInstance) MaySpool() bool                  { return !r.noSpool }
 func (r rigInstance) Hurried() bool                   { return r.hurried }
 func (rigInstance) Charged() int64                    { return 0 }
+func (rigInstance) Used() time.Duration               { return 0 }
 func (rigInstance) Deserted() bool                    { return true }
 func (rigInstance) Wasteful() bool                    { return false }
 func (rigInstance) CheckLabel(string) error           { return nil }
@@ -126,6 +127,5 @@ func (r rigScheduler) Ask()                    { r.tell("ask") }
 func (r rigScheduler) Hurry()                  { r.tell("hurry") }
 func (r rigScheduler) End(sched.Outcome)       { r.tell("end") }
 func (r rigScheduler) Committed(sched.Outcome) { r.tell("committed") }
-func (rigScheduler) MayWait() bool             { return true }
 func (rigScheduler) Followed(bool)             {}
 func (rigScheduler) Want(sched.Kind)           {}

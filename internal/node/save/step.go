@@ -56,9 +56,8 @@ type Step struct {
 	// MayPassUntried says that a Capture should not wait long for the store to try a restore.
 	MayPassUntried bool
 
-	// An Examine finds Ticking only if MayWait is set, and TooLarge only if Limit is not 0.
-	MayWait bool
-	Limit   uint64
+	// An Examine finds TooLarge only if Limit is not 0.
+	Limit uint64
 	// Batch lets a Swap wait for other actors' commits, until somebody asks for a checkpoint.
 	Batch bool
 	// Handover, if not nil, is the owner that a Swap names. Accepts is as in [snapshot.CommitOptions].
@@ -79,8 +78,6 @@ const (
 	Changed Finding = iota
 	// Unchanged says that the last cut still holds all of the actor.
 	Unchanged
-	// Ticking says that the actor has done nothing that is worth a cut before its interval ends.
-	Ticking
 	// TooLarge says that a cut would store the step's Limit or more.
 	TooLarge
 )

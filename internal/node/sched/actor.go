@@ -56,8 +56,8 @@ type Outcome struct {
 	Backlog, Growth uint64
 	// Unchanged says that no cut was needed, as the last one still holds.
 	Unchanged bool
-	// Ticking says that the cut was put off, as [Plan.MayWait] allowed.
-	Ticking bool
+	// Used is all the processor time that the actor has had.
+	Used time.Duration
 	// Stored is what it uploaded, and Grown the part by which the actor is larger than ever before.
 	Stored, Grown uint64
 	// Pause is how long it stopped the actor, and Faults what the tracking of its pages had cost that.
@@ -86,6 +86,7 @@ type Actor struct {
 	account
 	stream
 	urgency
+	stake
 	// Grant is for the plan's driver.
 	Grant func(Job)
 
@@ -103,9 +104,7 @@ type Actor struct {
 	probe time.Time
 	// quiet says that the actor has stopped working since its last cut.
 	quiet bool
-	// ticked is when its cut was last put off.
-	ticked time.Time
-	// resting says that it was unchanged, or only ticking, when last due.
+	// resting says that it was unchanged when last due.
 	resting bool
 	// ready is since when nothing of its own has kept the cut back, or zero.
 	ready time.Time
@@ -147,7 +146,7 @@ func (a *Actor) sooner() bool { return a.Sooner && (a.followed || !a.costly) }
 func (a *Actor) period(affordable time.Duration) time.Duration {
 	age := a.Interval
 	if a.sooner() {
-		least := max(aim, affordable, pauseShare*(a.pause+min(a.faults[0], a.faults[1])))
+		least := max(a.deserved(), affordable, pauseShare*(a.pause+min(a.faults[0], a.faults[1])))
 		if !a.followed { // Otherwise a slow store spaces only the commits.
 			least = max(least, storeShare*a.storing)
 		}
@@ -178,9 +177,6 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 		period -= time.Duration(0.8 * a.Phase * float64(period))
 	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.
 		period /= 2
-	}
-	if a.ticked.After(a.saved) {
-		period = min(period+a.ticked.Sub(a.saved), a.period(a.Interval))
 	}
 	return a.saved.Add(period)
 }

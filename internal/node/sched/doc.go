@@ -9,7 +9,7 @@ import "time"
 
 // These are all the constants that decide how a worker spends its bandwidth.
 const (
-	// aim is the greatest age of an actor's last commit, where the scheduler chooses. It is also the first wait after a failure.
+	// aim is the greatest age of a working actor's last cut, where the scheduler chooses. It is also the first wait after a failure.
 	aim = 700 * time.Millisecond
 	// The cadence stretches so that cuts take at most one in processorShare of the node's
 	// processors, and pauses with write faults, and waits for the store, at most these shares of an actor's time.

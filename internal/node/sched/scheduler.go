@@ -122,13 +122,6 @@ func (c *Client) Begin(grown uint64) bool {
 	return begun
 }
 
-// MayWait is [Plan.MayWait].
-func (c *Client) MayWait() bool {
-	c.s.mu.Lock()
-	defer c.s.mu.Unlock()
-	return c.s.plan.MayWait(c.a)
-}
-
 // Hurry is [Plan.Hurry].
 func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, c.a) }) }
 

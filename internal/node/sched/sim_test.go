@@ -263,7 +263,9 @@ func (p *program) ask() {
 	p.step()
 }
 
+// end has each program use a whole processor, so that even a small one deserves the shortest period.
 func (p *program) end(o Outcome) {
+	o.Used = p.now.Sub(p.started)
 	p.plan.End(p.now, p.actor, o)
 	p.step()
 }

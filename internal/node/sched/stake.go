@@ -1,0 +1,35 @@
+package sched
+
+import "time"
+
+// This file has the rule by which an actor without an interval is cut: once it is expected to have done enough to be worth a cut,
+// which mostly costs the same however little has changed. See journal/cadence.md.
+
+const (
+	// A cut is worth taking for worthTime of the actor's processor time, or for worthBytes of stored changes.
+	worthTime, worthBytes = 100 * time.Millisecond, 1e6
+	// restAim is the greatest age of the cut of an actor that does less.
+	restAim = 2500 * time.Millisecond
+)
+
+// A stake measures how fast an actor gathers work that a death would undo.
+type stake struct {
+	// worthwhile is how long it has last taken to gather a cut's worth, or 0 if that is unknown.
+	worthwhile time.Duration
+	// Since measured, when it had used so much processor time, its cuts have stored gathered bytes.
+	measured time.Time
+	used     time.Duration
+	gathered uint64
+}
+
+// weigh takes the outcome of a cut, or of a look that has found no change. Cuts in quick succession count as one.
+func (s *stake) weigh(at time.Time, o Outcome) {
+	s.gathered += o.Stored
+	if elapsed := at.Sub(s.measured); elapsed >= aim/2 {
+		worth := max(float64(o.Used-s.used)/float64(worthTime), float64(s.gathered)/worthBytes)
+		*s = stake{worthwhile: time.Duration(min(float64(elapsed)/worth, float64(restAim))), measured: at, used: o.Used}
+	}
+}
+
+// deserved returns the age at which the actor is worth a cut.
+func (s *stake) deserved() time.Duration { return max(s.worthwhile, aim) }
