@@ -48,7 +48,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a commit stops cuts", "save/machine.go", "return m.cutBesideCommit()", "return false", ages, "a death would lose"},
 		{"a swap in doubt stops cuts", "save/cut.go", "if patience > 0 {", "if false {", ages, "a death would lose"},
 		{"a commit voids the follower's cut", "../snapshot/heads/provisional.go", " || k.Cut.Epoch == p.Epoch && k.Cut.Sequence < p.Cut.Sequence", "", ages, "a death would lose"},
-		{"a small cut is spooled", "save/cut.go", "r.Size+backlog.StoredBytes > mostLent", "r.Size+backlog.StoredBytes > 0", rates, "through its spool"},
+		{"a small cut is spooled", "save/cut.go", "bytes > mostLent", "bytes > 0", rates, "through its spool"},
 		{"a cloud takes every cut", "sched/stream.go", "case r.Commit == 0:", "case true:", rates, "too often"},
 		{"a request waits for the rate", "sched/plan.go", "(a.asked || !a.spools &&", "(!a.spools &&", rates, "a request is"},
 		{"a follower that refuses counts", "sched/stream.go", "case a.Lags(now) ||", "case", rates, "whose follower refuses"},

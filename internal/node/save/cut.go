@@ -25,9 +25,11 @@ const (
 	MostCuts = 3
 	// Patience is how long a cut that could be spooled stays lent.
 	Patience = 1500 * time.Millisecond
+	// routinePatience is the same if nobody waits for its commit, besides the time for its bytes. The actor's last cut ages meanwhile.
+	routinePatience = 400 * time.Millisecond
 	// mostLent bounds the bytes that the commit of such a cut is expected to store. A larger one reaches the follower first.
 	mostLent = 16 << 20
-	// A cut that is lent in spite of that has the time which its bytes take at leastRate a second.
+	// A lent cut's bytes are expected to go at leastRate a second.
 	leastRate = 50e6
 )
 
@@ -60,6 +62,8 @@ func (m *Machine) spoolable() bool {
 func (m *Machine) place(r Result) {
 	c, spoolable := &m.cut, m.spoolable()
 	backlog, _ := m.Instance.Backlog()
+	bytes := r.Size + backlog.StoredBytes
+	sending := time.Duration(float64(bytes) / leastRate * float64(time.Second))
 	// An untried cut goes on only if the work in it could otherwise be lost with the host.
 	committable := !c.cut.untried || m.Instance.Hurried()
 	switch {
@@ -74,9 +78,11 @@ func (m *Machine) place(r Result) {
 	case m.departure.state == departed || c.job.lendsOnly:
 		m.lend(0)
 	case c.job.whole || !spoolable: // A follower may be named meanwhile.
-		m.lend(Patience + time.Duration(float64(r.Size+backlog.StoredBytes)/leastRate*float64(time.Second)))
-	case r.Size+backlog.StoredBytes > mostLent:
+		m.lend(Patience + sending)
+	case bytes > mostLent:
 		m.spool(c.job.Purpose != Routine || c.cut.untried) // The scheduler knows its size only now, and would commit no untried cut.
+	case c.job.Purpose == Routine:
+		m.lend(routinePatience + sending)
 	default:
 		m.lend(Patience)
 	}
