@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/fence"
 )
 
 // Status never waits for a cut or for the store.
@@ -29,6 +30,14 @@ func (in *saver) resting() bool {
 		}
 	})
 	return true
+}
+
+// Called says that the actor is about to get a request. The scheduler hears of one in each calledEvery.
+func (in *saver) Called() {
+	const calledEvery = 100 * time.Millisecond
+	if tick := int64(fence.Now() / calledEvery); in.joined.Load() && in.called.Swap(tick) != tick {
+		in.client().Called()
+	}
 }
 
 // An actor has gone quiet when it uses under one part in quietShare of a processor, after it has used over one in busyShare.

@@ -43,6 +43,8 @@ type saver struct {
 	mayLoad chan struct{}
 	// hurried is what [Instance.Hurry] has last been told, and uploading says that an Upload step is under way.
 	hurried, uploading atomic.Bool
+	// called numbers the last period in which the scheduler has heard of a request.
+	called atomic.Int64
 	// submitted counts the jobs of handovers and exits that have not ended.
 	submitted atomic.Int32
 	// keptCut is the sequence of the last cut that was begun, or 0 if that is neither spooled nor committed. committedCut is that of the last commit.

@@ -108,6 +108,9 @@ func (c *Client) Cheap() bool {
 	return c.a.Cheap(time.Now())
 }
 
+// Called is [Plan.Called].
+func (c *Client) Called() { c.s.update(func(now time.Time) { c.s.plan.Called(now, c.a) }) }
+
 // Quiet is [Plan.Quiet].
 func (c *Client) Quiet(quiet bool) { c.s.update(func(time.Time) { c.s.plan.Quiet(c.a, quiet) }) }
 

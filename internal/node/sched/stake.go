@@ -20,16 +20,27 @@ type stake struct {
 	measured time.Time
 	used     time.Duration
 	gathered uint64
+	// called is when somebody outside last made a request of it.
+	called time.Time
 }
+
+// Called says that an actor is about to get a request. What that changes is worth a cut, however little it is.
+func (p *Plan) Called(now time.Time, a *Actor) { a.called = now }
 
 // weigh takes the outcome of a cut, or of a look that has found no change. Cuts in quick succession count as one.
 func (s *stake) weigh(at time.Time, o Outcome) {
 	s.gathered += o.Stored
 	if elapsed := at.Sub(s.measured); elapsed >= aim/2 {
 		worth := max(float64(o.Used-s.used)/float64(worthTime), float64(s.gathered)/worthBytes)
-		*s = stake{worthwhile: time.Duration(min(float64(elapsed)/worth, float64(restAim))), measured: at, used: o.Used}
+		s.worthwhile = time.Duration(min(float64(elapsed)/worth, float64(restAim)))
+		s.measured, s.used, s.gathered = at, o.Used, 0
 	}
 }
 
 // deserved returns the age at which the actor is worth a cut.
-func (s *stake) deserved() time.Duration { return max(s.worthwhile, aim) }
+func (s *stake) deserved() time.Duration {
+	if s.measured.Before(s.called.Add(aim / 2)) { // An earlier cut may have come before the answer.
+		return aim
+	}
+	return max(s.worthwhile, aim)
+}

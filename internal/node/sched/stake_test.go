@@ -46,3 +46,18 @@ func TestACutSoonAfterAnotherDoesNotMakeAnActorSeemIdle(t *testing.T) {
 		t.Errorf("it deserves a cut after %v", s.deserved())
 	}
 }
+
+func TestARequestIsWorthACutThatBeginsAfterItsAnswer(t *testing.T) {
+	p := NewPlan(epoch, reference(budgetRate))
+	a, now := p.Join(epoch, Terms{Interval: 5 * time.Second, Sooner: true}), epoch.Add(time.Minute)
+	a.weigh(now, Outcome{})
+	now = now.Add(time.Second)
+	p.Called(now, a)
+	for i, want := range []time.Duration{aim, aim, restAim} {
+		if a.deserved() != want {
+			t.Errorf("after %d cuts it deserves one after %v, want %v", i, a.deserved(), want)
+		}
+		a.weigh(now, Outcome{})
+		now = now.Add(aim)
+	}
+}

@@ -16,6 +16,7 @@ import (
 type cutter interface {
 	AwaitPause(context.Context)
 	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
+	Called()
 	Relay(sockets.Relay)
 	Strand(netip.AddrPort)
 	AwaitReceipts(context.Context)

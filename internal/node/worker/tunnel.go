@@ -94,6 +94,9 @@ func (w tunnels) admit(rw http.ResponseWriter, req *http.Request) *running {
 		return nil
 	}
 	r.writes.Add(1) // A request is about to come.
+	if in, ok := r.Instance.(cutter); ok {
+		in.Called()
+	}
 	return r
 }
 
