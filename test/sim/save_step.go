@@ -217,7 +217,8 @@ func (sv *saver) swap(step *save.Step, done func()) {
 		}
 		return ours
 	}, func(h head, o placement.Outcome) {
-		if o == placement.Failed && !sv.ended {
+		outdated := u.landed && h.generation < step.Upload.Generation // It was read before an earlier attempt landed.
+		if (o == placement.Failed || outdated) && !sv.ended {
 			sv.swap(step, done)
 			return
 		}
