@@ -49,7 +49,7 @@ func startHotIn(t *testing.T, c *localtest.Cluster) hotAgent {
 // ahead returns a turn that the follower has and the store has not, and the actor as it then was.
 func (a hotAgent) ahead() (uint64, localtest.Actor) {
 	a.t.Helper()
-	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.FollowerAgeMS != nil })
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > 0 && now.FollowerAgeMS != nil })
 	return turnOf(a.t, a.Agent), awaitFollower(a.c, a.Name)
 }
 
@@ -186,15 +186,15 @@ func TestAFollowerGetsCutsWhileACheckpointOrAMoveWaitsForTheStore(t *testing.T) 
 		}
 	}
 	for _, verb := range []string{"checkpoint", "move"} {
-		_, before := a.ahead()
+		a.ahead()
 		stores("slow") // Its backlog then takes half a minute.
-		done := make(chan error)
+		done := make(chan error, 1)
 		go func() {
 			_, err := a.c.Try(verb, a.Name)
 			done <- err
 		}()
 		awaitFollower(a.c, a.Name) // This cut may be from before the call.
-		if now := awaitFollower(a.c, a.Name); now.Generation != before.Generation {
+		if awaitFollower(a.c, a.Name); len(done) > 0 {
 			t.Errorf("its follower got no cut during the %s", verb)
 		}
 		stores("heal")

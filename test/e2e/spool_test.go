@@ -9,7 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
-// runChurner starts an actor that keeps rewriting 48 MiB of memory, and returns once its follower has a cut.
+// runChurner starts an actor that keeps rewriting 48 MiB of memory, and returns once its follower has a later cut than its first generation.
 func runChurner(c *localtest.Cluster, flags ...string) localtest.Actor {
 	c.Run(append(append([]string{"run", "--name", "hot"}, flags...), "--", "python3", "-uc", `
 import http.server, os, sys, threading, time
@@ -20,7 +20,8 @@ while True:
     for at in range(0, len(memory), 1 << 20):
         memory[at:at + (1 << 20)] = os.urandom(1 << 20)
     time.sleep(0.5)`)...)
-	return c.Await("hot", func(a localtest.Actor) bool { return a.FollowerAgeMS != nil })
+	c.Await("hot", func(a localtest.Actor) bool { return a.Generation > 0 })
+	return awaitFollower(c, "hot")
 }
 
 func TestASpoolGivesItsRoomToActorsFiles(t *testing.T) {
@@ -42,9 +43,9 @@ func TestASpoolGivesItsRoomToActorsFiles(t *testing.T) {
 
 func TestAProvisionalCutReleasesNoDurableReply(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, "--workers", "2", "--bandwidth", starved)
+	c := localtest.Start(t, "--workers", "2", "--bandwidth", starved, "--lease=5s")
 	url := runChurner(c, "--durable-connections", "--port", "8000").URLs[8000]
-	saved := c.Checkpoint("hot") // No other is paid for within the test.
+	faultStores(c, "hang")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	replied := make(chan error, 1)
@@ -61,9 +62,11 @@ func TestAProvisionalCutReleasesNoDurableReply(t *testing.T) {
 	for range 2 {
 		awaitFollower(c, "hot")
 	}
-	if now := c.Inspect("hot"); len(replied) > 0 || now.Generation != saved {
-		t.Fatalf("it was saved as generation %d, %d replies have left, and now: %+v", saved, len(replied), now)
+	now := c.Inspect("hot")
+	if len(replied) > 0 {
+		t.Fatalf("the reply has left while the store hangs: %+v", now)
 	}
-	c.Run("fault", "kill", c.Inspect("hot").Node) // The adoption commits the reply.
+	c.Run("fault", "kill", now.Node)
+	faultStores(c, "resume") // The adoption commits the reply.
 	must(t, <-replied)
 }
