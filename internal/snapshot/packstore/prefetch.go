@@ -11,8 +11,8 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-// prefetchGap bridges a few dead frames, as nobody waits for those bytes.
-const prefetchGap = 512 << 10
+// A request of Prefetch reads up to prefetchSpan bytes, across gaps of a few dead frames, as nobody waits for those bytes. It makes prefetchWidth at once.
+const prefetchSpan, prefetchGap, prefetchWidth = 16 << 20, 1 << 20, 4
 
 // Prefetch is for one who is about to read the frames of x one by one, which would take a request for each. It fetches those that
 // the spool lacks in a few requests, to a cache beside the spool, and returns a store that reads that cache until done is called.
@@ -32,10 +32,15 @@ func (ps *Store) Prefetch(ctx context.Context, x format.Index) (_ *Store, done f
 	dir := filepath.Join(filepath.Dir(ps.spool.dir), "prefetched")
 	_ = os.Mkdir(dir, 0o700) // A worker that has crashed may have left it.
 	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
-	group.SetLimit(parallelReads)
-	for batch := range spansAcross(stored, prefetchGap) {
+	group.SetLimit(prefetchWidth)
+	for batch := range spansAcross(stored, prefetchSpan, prefetchGap) {
 		group.Go(func() error {
-			return ps.fetchSpan(ctx, batch, func(span []byte) error { return writePack(dir, batch[0].Frame.Key, span, batch[0].Frame.Offset) })
+			first := batch[0].Frame
+			span := make([]byte, batch[len(batch)-1].Frame.End()-first.Offset)
+			if err := ps.fetch(ctx, first.Key, span, first.Offset, func() error { return verifySpan(batch, span) }); err != nil {
+				return err
+			}
+			return writePack(dir, first.Key, span, first.Offset)
 		})
 	}
 	_ = group.Wait() // Whatever a cache lacks is read from the bucket, which then reports what is wrong.

@@ -160,10 +160,10 @@ func (ps *Store) LoadStored(ctx context.Context, s format.Extents, put func([]by
 }
 
 // spans sorts extents by where they are stored, and yields those that one request should read.
-func spans(s format.Extents) iter.Seq[format.Extents] { return spansAcross(s, maxGap) }
+func spans(s format.Extents) iter.Seq[format.Extents] { return spansAcross(s, maxSpan, maxGap) }
 
-// spansAcross is spans with another limit on the gaps that a request reads too.
-func spansAcross(s format.Extents, gap uint64) iter.Seq[format.Extents] {
+// spansAcross is spans with other limits on the length of a request, and on the gaps that it reads too.
+func spansAcross(s format.Extents, length, gap uint64) iter.Seq[format.Extents] {
 	slices.SortFunc(s, func(a, b format.Extent) int {
 		if a.Frame == b.Frame {
 			return cmp.Compare(a.Skip, b.Skip)
@@ -172,7 +172,7 @@ func spansAcross(s format.Extents, gap uint64) iter.Seq[format.Extents] {
 	})
 	return func(yield func(format.Extents) bool) {
 		for first, i := 0, 1; i <= len(s); i++ {
-			if i < len(s) && sameSpan(s[first].Frame, s[i-1].Frame, s[i].Frame, gap) {
+			if i < len(s) && sameSpan(s[first].Frame, s[i-1].Frame, s[i].Frame, length, gap) {
 				continue
 			}
 			if !yield(s[first:i]) {
@@ -183,8 +183,8 @@ func spansAcross(s format.Extents, gap uint64) iter.Seq[format.Extents] {
 	}
 }
 
-func sameSpan(first, previous, f *format.Frame, gap uint64) bool {
-	return f.Key == first.Key && f.End() <= first.Offset+maxSpan && f.Offset <= previous.End()+gap
+func sameSpan(first, previous, f *format.Frame, length, gap uint64) bool {
+	return f.Key == first.Key && f.End() <= first.Offset+length && f.Offset <= previous.End()+gap
 }
 
 // fetchSpan reads and verifies the frames of one span, and lends their bytes to use.
@@ -196,18 +196,19 @@ func (ps *Store) fetchSpan(ctx context.Context, s format.Extents, use func(store
 	buffer := spanBuffers.Get()
 	defer spanBuffers.Put(buffer)
 	span := buffer[:end-first.Offset]
-	err := ps.fetch(ctx, first.Key, span, first.Offset, func() (err error) {
-		for i := 0; i < len(s) && err == nil; i++ {
-			if f := s[i].Frame; i == 0 || f != s[i-1].Frame {
-				err = f.Verify(f.In(span, first))
-			}
-		}
-		return err
-	})
-	if err != nil {
+	if err := ps.fetch(ctx, first.Key, span, first.Offset, func() error { return verifySpan(s, span) }); err != nil {
 		return fmt.Errorf("fetch pages: %w", err)
 	}
 	return use(span)
+}
+
+func verifySpan(s format.Extents, span []byte) (err error) {
+	for i := 0; i < len(s) && err == nil; i++ {
+		if f := s[i].Frame; i == 0 || f != s[i-1].Frame {
+			err = f.Verify(f.In(span, s[0].Frame))
+		}
+	}
+	return err
 }
 
 // unpack passes the pages of a span's extents to put.
