@@ -25,12 +25,12 @@ type intake struct {
 // SetBilledStore says whether the store bills each request.
 func (s *Set) SetBilledStore(billed bool) { s.billed.Store(billed) }
 
-// noteOffer reports whether the cut that has been taken is a hot actor's. Where requests are free, no other sends any.
+// noteOffer reports whether the cut that has been taken is a hot actor's. Any other sends cuts too while the store is slow, and needs no mirror for that.
 func (s *Set) noteOffer(c *Copy) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	in := &c.intake
-	in.offeredAt, in.hot, in.atOffer = time.Now(), !s.billed.Load() || in.bytes-in.atOffer > hotCut, in.bytes
+	in.offeredAt, in.hot, in.atOffer = time.Now(), in.bytes-in.atOffer > hotCut, in.bytes
 	return in.hot
 }
 

@@ -121,3 +121,16 @@ func TestAMirrorTakesThePlaceOfItsPacks(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALargeCutMakesAnActorHot(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		p := newSpoolingPair(t, dir)
+		p.follower.SetBilledStore(false)
+		for _, size := range []uint64{hotCut / 4, 2 * hotCut} {
+			if p.deliver(size); p.follower.intakeOf("a").hot != (size > hotCut) {
+				t.Errorf("after a cut of %d bytes it is hot: %v", size, size <= hotCut)
+			}
+		}
+	})
+}
