@@ -50,6 +50,7 @@ test-race: setup build
 test-kernels: build
 	$(ROOT) scripts/setup.sh kernels
 	$(ROOT) test/kernels/run.sh
+	$(ROOT) test/kernels/density.sh
 
 # It installs SeaweedFS from conda-forge, and so needs micromamba. Version 4.09 is unfit: two racing swaps can both win there.
 bin/seaweedfs/bin/weed:

@@ -67,6 +67,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Cutting files: ext4 on a loop device over FUSE](volume.md)
 - [A block server that only serves blocks](block-server.md)
 - [An actor's limit covers its swap](swap.md)
+- [Three times the agents, by the kernel's reclaim](reclaim.md)
 - [A restored actor's page cache is cold](cold-page-cache.md)
 - [A hot actor shares its disk with its checkpoints](one-disk.md)
 - [Sharing a worker's disk](worker-disk.md)

@@ -7,9 +7,9 @@
 | | Version 1 | Version 2 |
 |---|---|---|
 | The sum | `memory.memsw.limit_in_bytes` follows the limit | The kernel has no such limit. Each second the worker compares, and has the kernel kill if the sum is 8 MiB over |
-| Pages go to swap | Whenever the host likes | Only under `Group.AllowSwap`, and stay there afterwards |
+| Pages go to swap | Whenever the host likes | Only on a worker that [reclaims](reclaim.md) |
 
-In version 2 the worker never picks a victim. It lowers `memory.max` for one write, so the kernel chooses, logs and counts the kill as at the limit. That check can only matter after pages have been sent out on purpose, for which nothing calls `AllowSwap` yet.
+In version 2 the worker never picks a victim. It lowers `memory.max` for one write, so the kernel chooses, logs and counts the kill as at the limit. That check can only matter after pages have been sent out on purpose.
 
 Pages in swap count in an actor's use, in its footprint for placement, and when its limit is lowered.
 
@@ -26,7 +26,7 @@ These were reasoned, and not built.
 | `memory.high` at the limit less the swap | It throttles and never kills, so an actor that is too large crawls for good |
 | Give a cut headroom for what is in swap | It acknowledges a state that cannot be restored, and taking the headroom back can kill |
 
-The price of the choice: a host's shortage does not push actors' pages to swap in version 2.
+The price of the choice: a host's shortage does not push actors' pages to swap in version 2. So a worker that reclaims takes the second option after all.
 
 ## What was learnt
 

@@ -24,6 +24,8 @@ func (a *app) doctor() *cobra.Command {
 			return errors.Join(needs(results), a.report(results, func(w io.Writer) {
 				for _, r := range results {
 					switch {
+					case r.Note != "":
+						row(w, r.Name, "ok: "+r.Note)
 					case r.OK:
 						row(w, r.Name, "ok")
 					case r.Optional:

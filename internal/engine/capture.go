@@ -150,6 +150,7 @@ func (c *cutter) finish(ctx context.Context, p *pause, k *capture) (_ *Cut, err 
 	cut.Memory = k.pages.Stats()
 	cut.Hashed = k.objects.Hashed()
 	k.placeScratch()
+	c.scores.normalize(k.Tasks)
 	if err := k.Tasks.Check(); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ type rest struct {
 	inputs  inputs
 	stirred []func() bool // One for each thread.
 	awake   bool          // Some thread was not waiting at the cut.
+	swapped int64         // The bytes that were in swap.
 	until   time.Time     // When a timer first fires, or zero.
 
 	mu      sync.Mutex
@@ -55,7 +57,25 @@ func (t *Tree) mayRest(r *rest, at time.Time, tasks *task.State) {
 	if next, armed := tasks.NextTimer(); armed {
 		r.until = at.Add(next)
 	}
+	if group := t.config.Sandbox.Cgroup(); group.Swaps() {
+		has, _ := group.Resident() // It fails only as the actor ends.
+		r.swapped = has.Swapped
+	}
 	t.rest.Store(r)
+	t.cutAt.Store(&at)
+}
+
+// CutAt returns the instant of the last cut, or zero.
+func (t *Tree) CutAt() time.Time { return *cmp.Or(t.cutAt.Load(), &time.Time{}) }
+
+// cooledSince reports whether much has gone to swap since a cut. A restore learns that only from another.
+func (t *Tree) cooledSince(r *rest) bool {
+	group := t.config.Sandbox.Cgroup()
+	if !group.Swaps() {
+		return false
+	}
+	has, _ := group.Resident() // It fails only as the actor ends.
+	return has.Swapped-r.swapped > has.Private/16
 }
 
 // Unchanged reports whether the last call of Cut succeeded and still describes the tree: no
@@ -76,5 +96,5 @@ func (t *Tree) Unchanged() bool {
 	if !r.settled {
 		r.settled, r.cpu = !slices.ContainsFunc(r.stirred, func(stirred func() bool) bool { return stirred() }), cpu
 	}
-	return r.settled && cpu == r.cpu && t.inputs() == r.inputs
+	return r.settled && cpu == r.cpu && t.inputs() == r.inputs && !t.cooledSince(r)
 }

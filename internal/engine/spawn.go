@@ -132,7 +132,7 @@ func (t *Tree) launch(init *tracee.Process, record *slot, c Command) (err error)
 		}
 	}
 	if c.Expendable {
-		if err := os.WriteFile(child.Path("oom_score_adj"), []byte("1000"), 0); err != nil {
+		if err := t.scores.mark(child); err != nil {
 			return err
 		}
 	}

@@ -30,10 +30,9 @@ func TestACutOfPagesInSwapKillsNoActor(t *testing.T) {
 	out.Expect("ready\n")
 	group := a.Sandbox.Cgroup()
 	must(t, group.Resize(128<<20))
-	end, err := group.AllowSwap()
+	must(t, group.AllowSwap(true))
 	out.Send("out\n")
 	out.Expect("out\n")
-	must(t, err)
 
 	if group.Resize(64<<20) == nil { // Version 1 refuses that.
 		if _, err := a.TryCut(engine.CutOptions{}, true); err == nil || !strings.Contains(err.Error(), "swap") {
@@ -41,7 +40,6 @@ func TestACutOfPagesInSwapKillsNoActor(t *testing.T) {
 		}
 		must(t, group.Resize(128<<20))
 	}
-	must(t, end())
 	a.Cut()
 	out.Send("check\n")
 	out.Expect("True\n")

@@ -86,12 +86,14 @@ type Tree struct {
 	streams    gate                  // Shut while the whole tree is stopped.
 
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
-	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
+	cutAt atomic.Pointer[time.Time]
+	moved atomic.Uint64 // Counts what the worker has done to init and the streams.
 
 	starts   *procstat.Server // Shows restored processes their start times, or is nil.
 	hollow   bool             // See LeaveHollow.
 	repeated bool             // See Repeat.
 	flags    flagSearch
+	scores   scores
 
 	continued bool // See Continue.
 

@@ -45,5 +45,7 @@ The kernel ranks a process by its size plus `oom_score_adj` thousandths of the m
 For a small command to go before a program of size P in the group, its score must be higher by 1000 P/L. On the host that same difference is worth P M/L. With a program at half of 4 GiB on a host of 128, that is 64 GiB, which no actor has.
 The score belongs to the process and not to a group, so this holds for any values, and for any arrangement of cgroups.
 
-What is left is to change the scores as a shortage nears. But a worker already sheds actors when it sees one coming, so the killer meets only the sudden ones. And the score is state that a program reads and a cut saves. Neither that nor a killer of Stet's own was built.
-The present choice costs reported rollbacks in a host's shortage: `TestKnownAHostsShortageTakesSmallCommandsFirst`. The other ends a session for good whenever a command's pool is too large.
+So the scores change as a shortage nears. While the host has under 4% available, `Tree.Spare` gives every process that has 1000 the score 1, which weighs next to nothing and still marks a command's descendants. Cuts save 1000 all the same.
+An actor within an eighth of its own limit keeps 1000, since a kill there ends a session for good. The worker looks at the host before 8 GiB a second could have used the margin up.
+
+**Left.** A worker that dies in a shortage leaves the running commands at 1. A program that has set 1 itself has 1000 after a shortage. `TestAHostsShortageTakesLargeProgramsFirst` fails without `Spare`.

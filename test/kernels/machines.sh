@@ -26,7 +26,7 @@ within() {
   done
 }
 
-# power_on N KERNEL
+# power_on N KERNEL gives it $memory.
 power_on() {
   local arguments=(
     root=/dev/vda rw console=ttyS0 quiet panic=1 mitigations=off tsc=reliable net.ifnames=0 "ip=10.0.2.$1:::255.255.255.0:localhost:eth0:none"
@@ -36,7 +36,7 @@ power_on() {
   ip link set "tap$1" master machines up
   # It gets the priority that Stet's own nodes take, as a busy host would otherwise cost its worker the lease.
   setsid sh -c '[ ! -e /proc/self/autogroup ] || echo -15 >/proc/self/autogroup; exec nice -n -10 "$@"' sh \
-    chroot "$images/root" qemu-system-x86_64 -accel tcg,thread=multi -cpu Haswell-v4 -M q35 -smp 4 -m 4G -nodefaults -display none -no-reboot \
+    chroot "$images/root" qemu-system-x86_64 -accel tcg,thread=multi -cpu Haswell-v4 -M q35 -smp 4 -m "${memory:-4G}" -nodefaults -display none -no-reboot \
     -serial "file:/var/tmp/console-$1.log" -kernel "/boot/vmlinuz-$2" -initrd "/boot/initrd.img-$2" -append "${arguments[*]}" \
     -drive file=/mnt/disk,format=raw,if=virtio,snapshot=on -drive file=/var/tmp/tests.disk,format=raw,if=virtio,snapshot=on -device virtio-rng-pci \
     -nic "tap,ifname=tap$1,script=no,downscript=no,model=virtio-net-pci,mac=52:54:00:00:00:$1" 2>"$work/qemu-$1.log" &
@@ -44,10 +44,10 @@ power_on() {
   disown
 }
 
-# await_boot N
+# await_boot N runs $make_swap there, to make /swap.
 await_boot() {
   within 300 on "$1" true
-  on "$1" 'fallocate -l 512M /swap && chmod 600 /swap && mkswap -q /swap && swapon /swap'
+  on "$1" "${make_swap:-fallocate -l 512M /swap} && chmod 600 /swap && mkswap -q /swap && swapon /swap"
 }
 
 power_off() { kill -KILL "${qemu_of[$1]}"; }

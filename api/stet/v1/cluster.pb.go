@@ -198,7 +198,9 @@ type RenewRequest struct {
 	Address         string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	MemoryBytes     int64  `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MemoryFreeBytes int64  `protobuf:"varint,5,opt,name=memory_free_bytes,json=memoryFreeBytes,proto3" json:"memory_free_bytes,omitempty"`
-	Cpus            uint32 `protobuf:"varint,6,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// How many bytes of arriving actors' cold pages it can put in swap.
+	SwapFreeBytes int64  `protobuf:"varint,261,opt,name=swap_free_bytes,json=swapFreeBytes,proto3" json:"swap_free_bytes,omitempty"`
+	Cpus          uint32 `protobuf:"varint,6,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// The CPU's features and register layout, as JSON. Sent with a report.
 	Features []byte `protobuf:"bytes,7,opt,name=features,proto3" json:"features,omitempty"`
 	// Left out if the leader already has the newest.
@@ -296,6 +298,13 @@ func (x *RenewRequest) GetMemoryBytes() int64 {
 func (x *RenewRequest) GetMemoryFreeBytes() int64 {
 	if x != nil {
 		return x.MemoryFreeBytes
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetSwapFreeBytes() int64 {
+	if x != nil {
+		return x.SwapFreeBytes
 	}
 	return 0
 }
@@ -2991,10 +3000,12 @@ func (x *LocateResponse) GetGateway() string {
 }
 
 type Report_Instance struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Its working set, and what it has in swap beyond that.
+	MemoryBytes int64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	ColdBytes   int64 `protobuf:"varint,261,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"`
 	// What restores have added to its limit on memory.
 	ExtraMemoryBytes *int64 `protobuf:"varint,110,opt,name=extra_memory_bytes,json=extraMemoryBytes,proto3,oneof" json:"extra_memory_bytes,omitempty"`
 	// What its files take of the worker's disk.
@@ -3070,6 +3081,13 @@ func (x *Report_Instance) GetEpoch() uint64 {
 func (x *Report_Instance) GetMemoryBytes() int64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Report_Instance) GetColdBytes() int64 {
+	if x != nil {
+		return x.ColdBytes
 	}
 	return 0
 }
@@ -3306,13 +3324,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xdc\x05\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x85\x06\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12*\n" +
-	"\x11memory_free_bytes\x18\x05 \x01(\x03R\x0fmemoryFreeBytes\x12\x12\n" +
+	"\x11memory_free_bytes\x18\x05 \x01(\x03R\x0fmemoryFreeBytes\x12'\n" +
+	"\x0fswap_free_bytes\x18\x85\x02 \x01(\x03R\rswapFreeBytes\x12\x12\n" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\x12\x1a\n" +
 	"\bfeatures\x18\a \x01(\fR\bfeatures\x12'\n" +
 	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12*\n" +
@@ -3356,7 +3375,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xa6\t\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xc6\t\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3371,11 +3390,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
 	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12-\n" +
-	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x1a\xc2\x03\n" +
+	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x1a\xe2\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x121\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x1e\n" +
+	"\n" +
+	"cold_bytes\x18\x85\x02 \x01(\x03R\tcoldBytes\x121\n" +
 	"\x12extra_memory_bytes\x18n \x01(\x03H\x00R\x10extraMemoryBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x10\n" +

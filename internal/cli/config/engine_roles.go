@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/reclaim"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -63,7 +64,7 @@ func (f File) Worker() (worker.Config, error) {
 		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, SharedDisk: f.SharedDisk, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
-		DenySandboxes: f.Sandboxes == "deny", Show: f.Show,
+		DenySandboxes: f.Sandboxes == "deny", Show: f.Show, Swap: reclaim.Setting(f.Swap),
 		DrainOnStop: f.OnStop == "drain", StopTimeout: f.StopTimeout,
 	}
 	if !slices.Contains([]string{"", "restart", "drain"}, f.OnStop) {
@@ -71,6 +72,9 @@ func (f File) Worker() (worker.Config, error) {
 	}
 	if !slices.Contains([]string{"", "allow", "deny"}, f.Sandboxes) {
 		return c, fmt.Errorf("sandboxes: invalid value %.40q: write allow or deny", f.Sandboxes)
+	}
+	if err := c.Swap.Check(); err != nil {
+		return c, fmt.Errorf("swap: %w", err)
 	}
 	for _, path := range f.Hide {
 		if _, err := os.Lstat(path); err != nil && (!filepath.IsAbs(path) || strings.ContainsAny(path, "*?[")) {

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/reclaim"
 	"github.com/stet-run/stet/internal/node/selftest"
 )
 
@@ -26,6 +27,8 @@ type Result struct {
 	OK   bool   `json:"ok"`
 	// Optional says that actors run without it, but some of their state is refused.
 	Optional bool `json:"optional,omitempty"`
+	// Note says what an OK host could do better.
+	Note string `json:"note,omitempty"`
 	// Problem and Remedy are set unless OK.
 	Problem string `json:"problem,omitempty"`
 	Remedy  string `json:"remedy,omitempty"`
@@ -39,6 +42,9 @@ type check struct {
 
 // The checks that can be optional.
 const kernelTypes = "kernel types"
+
+// swap is only advice.
+const swap, swapRemedy = "swap", "to hold about three times as many, add swap that is encrypted (crypttab) or in memory (zram), or set the worker's swap to any"
 
 const dirsRemedy = "keep /usr, /etc and the other system directories on ext4, XFS or Btrfs, not on an overlay"
 
@@ -63,6 +69,7 @@ var checks = []check{
 	{"e2fsprogs", tools("mke2fs", "debugfs", "e2fsck"), "install the e2fsprogs package"},
 	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet nft_connlimit sch_ingress cls_bpf"},
 	{"fence", fence.Probe, "use a kernel built with CONFIG_BPF_SYSCALL and CONFIG_NET_CLS_BPF, without lockdown"},
+	{swap, func() error { return reclaim.FindSwap().Usable(reclaim.Private) }, swapRemedy},
 	{"local cluster", localNetwork, "modprobe tun bridge; only 'stet up' needs them"},
 }
 
@@ -112,7 +119,9 @@ func run(checks []check) []Result {
 	for i, c := range checks {
 		wg.Go(func() {
 			results[i] = Result{Name: c.name, OK: true}
-			if err := c.try(); errors.Is(err, os.ErrPermission) && os.Geteuid() != 0 {
+			if err := c.try(); err != nil && c.name == swap {
+				results[i].Note = fmt.Sprintf("%v, so waiting actors keep all their memory; %s", err, c.remedy)
+			} else if errors.Is(err, os.ErrPermission) && os.Geteuid() != 0 {
 				results[i] = Result{Name: c.name, Problem: "cannot be checked without root", Remedy: "run this with sudo"}
 			} else if err != nil {
 				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}

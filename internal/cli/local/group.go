@@ -88,6 +88,8 @@ type launch struct {
 	log    string
 	netns  *os.File // nil for the caller's
 	files  []*os.File
+	// resident keeps the whole group out of swap.
+	resident bool
 }
 
 // start creates the group and runs a process in it, in a mount namespace of its
@@ -95,6 +97,9 @@ type launch struct {
 func (g group) start(l launch) error {
 	if err := errors.Join(g.create(), os.MkdirAll(filepath.Dir(l.log), 0o700)); err != nil {
 		return err
+	}
+	if l.resident {
+		_ = g.KeepResident() // A kernel without swap lacks the setting.
 	}
 	dir, err := os.Open(g.Unified)
 	if err != nil {

@@ -102,7 +102,7 @@ func (c *cluster) startHub(ns *os.File) error {
 		return err
 	}
 	defer ready.Close()
-	err = g.start(launch{args: []string{hubName, c.dir, hubGroup}, log: c.logPath(hubGroup), files: append([]*os.File{ns, signal, egress}, listeners...)})
+	err = g.start(launch{args: []string{hubName, c.dir, hubGroup}, log: c.logPath(hubGroup), files: append([]*os.File{ns, signal, egress}, listeners...), resident: true})
 	signal.Close()
 	if err != nil {
 		return fmt.Errorf("start the hub: %w", err)

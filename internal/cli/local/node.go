@@ -47,7 +47,7 @@ func (c *cluster) boot(hub *os.File, n node, g group) error {
 	if err := errors.Join(plug(hub, ns, n), os.MkdirAll(c.diskPath(n), 0o700)); err != nil {
 		return err
 	}
-	return g.start(launch{binary: c.binary(n), args: []string{keeperName, c.dir, n.name}, log: c.logPath(n.name), netns: ns, files: []*os.File{hub}})
+	return g.start(launch{binary: c.binary(n), args: []string{keeperName, c.dir, n.name}, log: c.logPath(n.name), netns: ns, files: []*os.File{hub}, resident: n.role != pki.Worker})
 }
 
 // binary returns the other binary that a node is to run, if any. A store that passes for a cloud's is no part of a release.

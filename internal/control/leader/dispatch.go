@@ -137,7 +137,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	}
 	for _, in := range r.Instances {
 		report.Instances = append(report.Instances, placement.Instance{
-			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
+			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Cold: in.ColdBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
 			Starved: in.Starved, Crawls: in.Crawls, Unsaved: in.Unsaved, Needs: reportedNeeds(r, in), CutHolder: in.CutHolder,
 			SlowFollower: in.SlowFollower, Busy: in.Busy,
 		})
@@ -219,7 +219,7 @@ func (d dispatcher) readHead(ctx context.Context, id string) (*placement.Head, e
 	}
 	return &placement.Head{
 		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
-		LastHeard: h.LastHeard().Node, Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Disk: h.Footprint.Disk, Spec: h.Spec,
+		LastHeard: h.LastHeard().Node, Due: h.Due, Rest: h.Rest, Needs: string(h.Needs), Memory: h.Footprint.Memory, Cold: h.Footprint.Cold(), Disk: h.Footprint.Disk, Spec: h.Spec,
 		Idle: h.Idle(wallclock.Now()), Hot: h.Hot(wallclock.Now()), Afresh: h.Latest().Afresh, Trial: h.Trial != nil, ExitCode: h.ExitCode, Unsent: h.Unsent,
 	}, err
 }

@@ -107,6 +107,8 @@ type Head struct {
 	Needs string
 	// Memory and Disk are the bytes that its newest generation takes of a worker, or 0 if that is not recorded.
 	Memory, Disk int64
+	// Cold is the part of Memory that a worker may put in swap.
+	Cold int64
 	// ExitCode and Unsent are those of an Exited head.
 	ExitCode int
 	Unsent   bool
@@ -131,7 +133,9 @@ type actor struct {
 	// epoch is the highest seen.
 	epoch        uint64
 	memory, disk int64
-	hot, busy    bool
+	// cold is what it has in swap, beyond memory.
+	cold      int64
+	hot, busy bool
 	// needs is from the last report of its instance.
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.

@@ -103,12 +103,12 @@ type Command struct {
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
 	// probed is the worker that a Probe is for.
-	probed       *node
-	memory, disk int64
-	hot, trial   bool
-	needs        string
-	slots        []int
-	sent         time.Duration
+	probed             *node
+	memory, swap, disk int64
+	hot, trial         bool
+	needs              string
+	slots              []int
+	sent               time.Duration
 }
 
 // An Outcome is how a command ended.
@@ -162,7 +162,8 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 		c.Address = c.worker.node.Address
 	}
 	if c.target != nil {
-		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
+		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, c.target.node.memoryFor(a.need()), a.hot
+		c.swap = c.target.node.swapFor(a.cold)
 		c.disk, c.slots, c.Tenant = a.disk, a.slots(), spec.Tenant(a.Spec.Name)
 		s.fleet.room -= c.memory
 	}
@@ -179,6 +180,7 @@ func (n *node) expect(c *Command, by int) {
 	n.occupy(c.slots, by)
 	n.incomingDisk += int64(by) * c.disk
 	n.incomingMemory += int64(by) * c.memory
+	n.incomingSwap += int64(by) * c.swap
 	if c.hot {
 		n.incomingHot += by
 	}
@@ -284,7 +286,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			a.epoch = max(a.epoch, r.Head.Epoch)
 		}
 		if a.at == nil && (r.Head.Memory > 0 || r.Head.Afresh) {
-			a.memory, a.disk = r.Head.Memory, r.Head.Disk
+			a.memory, a.cold, a.disk = r.Head.Memory-r.Head.Cold, r.Head.Cold, r.Head.Disk
 		}
 		if a.at == nil {
 			if a.hot, a.pace = a.hot || r.Head.Hot, working; r.Head.Idle && r.Head.Phase == Running {
@@ -298,6 +300,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		a.lastError, a.failover.failedOver = "", from != nil && from.state == lease.Ended
 		c.target.node.doubtUntil = 0
 		c.target.node.DiskFree -= c.disk
+		c.target.node.SwapFree -= c.swap
 		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
 		if a.at == nil {
 			s.backOff(a, time.Second)

@@ -43,7 +43,7 @@ type shares map[*node]share
 
 func (s shares) add(n *node, a *actor, by int) {
 	count := s[n]
-	count.memory, count.disk = count.memory+int64(by)*a.memory, count.disk+int64(by)*a.disk
+	count.memory, count.disk = count.memory+int64(by)*a.memory, count.disk+int64(by)*(a.disk+a.cold)
 	if count.busy += by; a.hot {
 		count.hot += by
 	}
@@ -180,7 +180,7 @@ func (d *dealer) load(n *node) float64 {
 // beside all its busy copies. One that is not its present follower needs a quarter more, so that the actor does not go back and forth.
 func (d *dealer) fits(a *actor, n *node, present bool) bool {
 	copies := d.fleet[n]
-	memory, disk := d.siblings[n].memory+a.memory, copies.memory+copies.disk+a.memory+2*a.disk
+	memory, disk := d.siblings[n].memory+a.memory+a.cold-n.swapFor(a.cold), copies.memory+copies.disk+a.memory+a.cold+2*a.disk
 	if !present {
 		memory, disk = memory+memory/4, disk+disk/4
 	}

@@ -44,6 +44,7 @@ type node struct {
 
 	// The load that it reported, and what is on its way there.
 	memory, incomingMemory int64
+	incomingSwap           int64
 	incomingDisk           int64
 	cpu                    float64
 	hot, incomingHot       int
@@ -137,6 +138,8 @@ type listing struct {
 // Capacity is what a worker has to offer.
 type Capacity struct {
 	Memory, MemoryFree int64
+	// SwapFree is its room for the cold pages of further actors.
+	SwapFree int64
 	// Disk is zero if the worker does not say. DiskFree is the room for further actors' files.
 	Disk, DiskFree int64
 	CPUs           int

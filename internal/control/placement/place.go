@@ -29,9 +29,9 @@ const (
 // noRoom remembers for a moment that nothing of some size fits, so that a crowd
 // of pending actors does not make a search each.
 type noRoom struct {
-	memory int64
-	until  time.Duration
-	reason error
+	memory, cold int64
+	until        time.Duration
+	reason       error
 }
 
 // A kind is what a worker must be, whatever its load.
@@ -43,7 +43,9 @@ type kind struct {
 type need struct {
 	kind
 	memory, disk int64
-	hot          bool
+	// cold is what it needs beyond memory, in swap or else in memory too.
+	cold int64
+	hot  bool
 	// fresh says that it is a new actor, and may not have the reserve.
 	fresh bool
 	// resident says that it is in the worker's memory already.
@@ -68,7 +70,7 @@ type need struct {
 }
 
 func (a *actor) need() need {
-	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
+	n := need{memory: max(a.memory, leastMemory), cold: a.cold, disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
 	n.slots = a.slots()
 	if a.at != nil {
 		n.features, n.not = cmp.Or(a.needs, a.at.node.usual), a.at.node
@@ -115,8 +117,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "has too little free disk"
 	case need.outsize && (!n.vacant() || n.promisedMemory() > 0):
 		return "has less memory than it needs, and takes it only when empty"
-	case !need.resident && !need.outsize && n.room() < need.memory,
-		need.proven && !need.outsize && n.room()-n.promisedMemory() < need.memory:
+	case !need.resident && !need.outsize && n.room() < n.memoryFor(need),
+		need.proven && !need.outsize && n.room()-n.promisedMemory() < n.memoryFor(need):
 		return "has too little free memory"
 	case need.fresh && n.room()-n.Memory*s.reserve/100 < need.memory:
 		return "has too little free memory, beyond what it keeps for failovers"
@@ -132,6 +134,10 @@ func (s *Scheduler) misfit(n *node, need need) string {
 // room returns the memory that a worker has for further actors, and capacity what it has when it is empty.
 func (n *node) room() int64     { return n.MemoryFree - n.incomingMemory - n.Memory/50 }
 func (n *node) capacity() int64 { return n.Memory - n.Memory/50 }
+
+// swapFor returns how many of an actor's cold bytes a worker can put in swap, and memoryFor the memory that it then needs for all of the actor.
+func (n *node) swapFor(cold int64) int64  { return max(0, min(cold, n.SwapFree-n.incomingSwap)) }
+func (n *node) memoryFor(need need) int64 { return need.memory + need.cold - n.swapFor(need.cold) }
 
 // cost ranks the workers that fit. Actors on their way count thrice, which scatters those of a dead node.
 // Hot actors share a worker's bandwidth, so to one of them each other weighs as much as a full memory.
@@ -176,7 +182,7 @@ func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
-	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && !need.anywhere && s.now < known.until && need.memory >= known.memory {
+	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && !need.anywhere && s.now < known.until && need.memory >= known.memory && need.cold >= known.cold {
 		return nil, known.reason
 	}
 	if best := s.cheapest(need, func(*node) bool { return true }); best != nil {
@@ -188,7 +194,7 @@ func (s *Scheduler) placeAnywhere(need need) (*node, error) {
 	}
 	reason := s.explain(need)
 	if need.not == nil && !need.fresh && !need.proven {
-		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
+		s.noRoom[need.kind] = noRoom{need.memory, need.cold, s.now + 200*time.Millisecond, reason}
 	}
 	return nil, reason
 }

@@ -99,7 +99,7 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 		relieves := func(to *node) bool {
 			hot := to.hot + to.incomingHot + 1
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
-			return to.freeAfter(to.incomingMemory+need.memory, ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
+			return to.freeAfter(to.incomingMemory+to.memoryFor(need), ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
 				to.clashes(need.slots) == 0 && (n.strain != tooHot || hot < n.hot && to.Processor == n.Processor)
 		}
 		if to := s.cheapest(need, relieves); to != nil {

@@ -55,11 +55,12 @@ func searchInstances(sorted []Instance, id string) (int, bool) {
 
 // An Instance is an actor that runs.
 type Instance struct {
-	ID     string
-	Epoch  uint64
-	Memory int64
-	Disk   int64
-	CPU    float64
+	ID    string
+	Epoch uint64
+	// Memory is its working set, and Cold what it has in swap beyond that.
+	Memory, Cold int64
+	Disk         int64
+	CPU          float64
 	// Extra is what restores have added to its limit on memory, or nil if the worker's release does not say.
 	Extra *int64
 	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
@@ -172,7 +173,7 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 		a.head = nil
 		s.touch(a)
 	}
-	a.epoch, a.memory, a.disk, a.busy = in.Epoch, in.Memory, in.Disk, in.Busy
+	a.epoch, a.memory, a.cold, a.disk, a.busy = in.Epoch, in.Memory, in.Cold, in.Disk, in.Busy
 	s.locate(a, t)
 	a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
 	if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {

@@ -189,6 +189,7 @@ func (fo *failovers) prepared(a *actor, r Result) {
 		a.failover.standby.state = copyReady
 		n := c.target.node
 		n.incomingMemory, n.MemoryFree, c.memory = n.incomingMemory-c.memory, n.MemoryFree-c.memory, 0
+		n.incomingSwap, n.SwapFree, c.swap = n.incomingSwap-c.swap, n.SwapFree-c.swap, 0
 	}
 }
 

@@ -95,6 +95,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	}
 	err := script.Steps(
 		c.dropFreed,
+		c.checkFit,
 		eachPart(func(i int) error {
 			now := stampOf(groups[i][0])
 			s, err := t.spaceOf(groups[i], now)
@@ -397,6 +398,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		if !t.Awaited {
 			pt.sample(t.Leaving)
 		}
+		pt.state.Swapped = pt.sampleSwap(c.has.Swapped, t.Awaited)
 		pt.state.Recent, pt.state.Mappings = pt.recent, make([]Mapping, 0, len(pt.vmas))
 		for i := range pt.vmas {
 			if v := &pt.vmas[i]; v.Kind != Special || isVDSO(v.Name) {

@@ -37,9 +37,14 @@ func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages pa
 	var unread []page.Range
 	all := slices.Collect(pages.Batches(batchSize))
 	var next atomic.Int64
+	var out *pager
+	if from.stopped == nil && from.live != nil && pages.Len() >= leastSwapped {
+		out = t.newPager()
+	}
 	// Waking a thread costs as much as copying a hundred pages.
 	err := parallel.All(min(copiers(), (len(all)+1)/2), func(int) error {
 		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
+			cold := out.fetch(s, all[n-1])
 			done, r := turn(), reader{source: from}
 			err := t.stage.Fill(s.name, all[n-1], func(places []stage.Place) {
 				r.read(places)
@@ -53,7 +58,7 @@ func (t *Tracker) copyPages(ctx context.Context, s *space, from source, pages pa
 				next.Store(int64(len(all)))
 				return cmp.Or(r.err, err)
 			}
-			if len(r.unread) > 0 {
+			if out.send(s, cold); len(r.unread) > 0 {
 				mu.Lock()
 				unread = append(unread, r.unread...)
 				mu.Unlock()

@@ -125,7 +125,7 @@ func dropFreedIn(pid pidns.HostPID, flags *os.File, stay func(frames []uint64)) 
 			}
 			// A page that has been written since stays, or at worst goes to swap.
 			for _, run := range own {
-				pageOut(pidfd, run)
+				adviseOn(pidfd, run, unix.MADV_PAGEOUT)
 			}
 			stay(shared)
 		}

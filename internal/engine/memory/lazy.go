@@ -30,6 +30,9 @@ type lazySpace struct {
 	mappings, saved page.Ranges
 	stripes         map[uint64]*stripe
 	heapEnd         uint64
+	// cold has the pages that pager sends to swap, if no fault has asked for them.
+	cold  page.Ranges
+	pager *pager
 
 	uffd  userfault
 	file  *os.File // owns uffd
@@ -52,7 +55,7 @@ func (l *Loader) take(r *restorer, tracked *space, content page.Space) (page.Ran
 	if l == nil {
 		return nil, nil
 	}
-	s := &lazySpace{loader: l, space: tracked, content: content, mappings: spans(r.Mappings, r.mayWait), heapEnd: r.Layout.Brk}
+	s := &lazySpace{loader: l, space: tracked, content: content, mappings: spans(r.Mappings, r.mayWait), heapEnd: r.Layout.Brk, cold: r.cold, pager: r.pager}
 	if s.saved = tracked.saved.Intersect(s.mappings); s.saved.Len() < max(l.least, 1) {
 		return nil, nil
 	}
@@ -223,10 +226,10 @@ func (s *lazySpace) unwritten() (registered, clean page.Ranges, _ error) {
 	pieces := s.pieces()
 	found := make([][]region, len(pieces))
 	err := parallel.All(len(pieces), func(i int) error {
-		return scan(s.space.pagemap, pieces[i], query{all: isTracked, report: isWritten | isPresent}, func(r region) { found[i] = append(found[i], r) })
+		return scan(s.space.pagemap, pieces[i], query{all: isTracked, report: isWritten | isPresent | isSwapped}, func(r region) { found[i] = append(found[i], r) })
 	})
 	for _, r := range slices.Concat(found...) {
-		if registered = registered.Append(r.Range); r.is == isPresent {
+		if registered = registered.Append(r.Range); r.is == isPresent || r.is == isSwapped {
 			clean = clean.Append(r.Range)
 		}
 	}

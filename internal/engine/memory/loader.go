@@ -120,10 +120,11 @@ func (s *lazySpace) need(ctx context.Context, rs ...page.Range) bool {
 		if len(want) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
+		install := s.installUnasked
 		if rs[0] != everywhere {
-			want = s.content.Together(want)
+			want, install = s.content.Together(want), s.install
 		}
-		err := s.content.Load(ctx, want, s.install)
+		err := s.content.Load(ctx, want, install)
 		if err != nil && ctx.Err() == nil && !s.loader.passing(err) {
 			s.loader.fail(err)
 		}

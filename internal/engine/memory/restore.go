@@ -57,13 +57,13 @@ func (b *Rebuild) Finish(ctx context.Context, procs map[pidns.ActorPID]*tracee.P
 		return err
 	}
 	t, state := b.tracker, b.state
-	spaces := make([]*space, len(state.Spaces))
+	spaces, out := make([]*space, len(state.Spaces)), t.newPager()
 	err = parallel.All(len(spaces), func(i int) (err error) {
 		as := &state.Spaces[i]
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], Site: b.Site, inherited: b.shares[i], procs: procs, loader: loader}
+		r := restorer{AddressSpace: as, pager: out, proc: procs[as.Pids[0]], Site: b.Site, inherited: b.shares[i], procs: procs, loader: loader}
 		if spaces[i], err = r.restore(ctx, state.VDSO, b.Source.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
@@ -85,6 +85,9 @@ type restorer struct {
 	inherited share
 	procs     map[pidns.ActorPID]*tracee.Process
 	loader    *Loader
+	pager     *pager
+	// cold has the pages that go to swap once they are installed.
+	cold page.Ranges
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range
 	// sameVDSO has the mappings of the vDSO, if this kernel's have taken their places.
@@ -345,6 +348,9 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	if stray := s.saved.Subtract(trackable).Subtract(inFiles); len(stray) > 0 {
 		return fmt.Errorf("saved page at %#x is in no private mapping", stray[0].Start)
 	}
+	if r.pager != nil {
+		r.cold = r.Swapped.ranges()
+	}
 	later, err := r.loader.take(r, s, content)
 	if err != nil {
 		return err
@@ -361,6 +367,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) error {
 		return eachMapped(r.Mappings, p, addr, func(m *Mapping, p []byte, addr uint64) error {
 			if m.Kind == Anonymous {
+				defer r.pager.sendPart(s, r.cold, p, addr)
 				return s.uffd.copy(ctx, p, addr)
 			}
 			return r.write(r.proc, m, p, addr)

@@ -28,8 +28,10 @@ type AddressSpace struct {
 	Space    string
 	Mappings []Mapping
 	// Guards are the pages under MADV_GUARD_INSTALL.
-	Guards   page.Ranges `cbor:",omitempty"`
-	Recent   WorkingSet  `cbor:",omitempty"`
+	Guards page.Ranges `cbor:",omitempty"`
+	Recent WorkingSet  `cbor:",omitempty"`
+	// Swapped has the chunks that were in swap.
+	Swapped  chunkRuns `cbor:",omitempty"`
 	Exe      fileref.ID
 	Layout   Layout
 	Settings Settings

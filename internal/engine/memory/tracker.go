@@ -174,6 +174,10 @@ type space struct {
 
 	recent  WorkingSet
 	sampled time.Time
+	// swapped is as of swapSampled, when the whole actor had swapSize bytes there.
+	swapSize    int64
+	swapped     chunkRuns
+	swapSampled time.Time
 
 	twinless bool   // The last twin could not be made.
 	recopied uint64 // the bytes that cuts have copied while it was not tracked

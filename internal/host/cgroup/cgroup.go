@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -39,6 +40,7 @@ type Group struct {
 	paths  Paths
 	limits Limits
 	quota  quota
+	swaps  atomic.Bool
 
 	mu       sync.Mutex
 	headroom int64 // guarded by mu, as are limits.Memory and limits.Extra
@@ -88,7 +90,7 @@ func Open(p Paths, l Limits) (*Group, error) {
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}
-	return g, g.closeSwap()
+	return g, g.settleSwap()
 }
 
 // UnifiedPath returns the group's directory in the unified hierarchy.
@@ -156,7 +158,7 @@ func (g *Group) Limits() Limits {
 
 // Resize changes the limit on memory. If the group holds more, version 1 refuses that, and version 2 kills.
 func (g *Group) Resize(memory int64) error {
-	return errors.Join(g.resize(memory), g.closeSwap())
+	return errors.Join(g.resize(memory), g.settleSwap())
 }
 
 func (g *Group) resize(memory int64) error {

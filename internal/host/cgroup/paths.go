@@ -86,9 +86,6 @@ func below(name string, groups []procfs.Cgroup, mounts []*procfs.MountInfo) (Pat
 	if own == "" {
 		return Paths{}, errors.New("the unified cgroup hierarchy is not mounted: mount cgroup2")
 	}
-	if filepath.Base(own) == Leaf {
-		own = filepath.Dir(own)
-	}
 	unified := filepath.Join(own, name)
 	dirOf := func(controller string) string {
 		if dir := ownDir(controller, groups, mounts); dir != "" {
@@ -115,7 +112,7 @@ func LegacyCPU(unified string) string {
 }
 
 // ownDir finds the caller's directory in the version 1 hierarchy of a controller,
-// or in the unified one for "". It returns "" if there is none.
+// or in the unified one for "", less any [Leaf]. It returns "" if there is none.
 func ownDir(controller string, groups []procfs.Cgroup, mounts []*procfs.MountInfo) string {
 	unified := controller == ""
 	i := slices.IndexFunc(groups, func(g procfs.Cgroup) bool {
@@ -128,7 +125,7 @@ func ownDir(controller string, groups []procfs.Cgroup, mounts []*procfs.MountInf
 		_, has := m.SuperOptions[controller]
 		if unified && m.FSType == "cgroup2" || has && m.FSType == "cgroup" {
 			if rel, err := filepath.Rel(m.Root, groups[i].Path); err == nil && filepath.IsLocal(rel) {
-				return filepath.Join(m.MountPoint, rel)
+				return strings.TrimSuffix(filepath.Join(m.MountPoint, rel), "/"+Leaf)
 			}
 		}
 	}

@@ -20,12 +20,13 @@ type quota struct {
 	mu                 sync.Mutex
 	limit              float64 // zero for none
 	boosted, throttled bool
+	braked             bool
 }
 
 // cpus returns zero for no limit.
 func (q *quota) cpus() float64 {
 	switch {
-	case q.throttled:
+	case q.throttled, q.braked && !q.boosted:
 		return throttledCPUs
 	case q.boosted && q.limit > 0:
 		return float64(runtime.NumCPU())

@@ -15,8 +15,10 @@ type Resident struct {
 	Private, Shared int64
 	// Freed is the part of Private that is under MADV_FREE.
 	Freed int64
-	// Faults counts its page faults.
-	Faults int64
+	// Swapped is the part of Private that is in swap. Of that, Lingering is still in memory too, until the kernel reclaims it.
+	Swapped, Lingering int64
+	// Faults counts its page faults, and MajorFaults those that have waited for swap or a disk.
+	Faults, MajorFaults int64
 	// Limit is its limit on memory, or 0, and Extra the part of that from [Group.Extend].
 	Limit, Extra int64
 }
@@ -26,7 +28,10 @@ func (g *Group) Resident() (r Resident, err error) {
 	stat, err := readStat(g.paths.Memory)
 	r.Private, r.Shared, r.Faults = stat[g.memoryFile("rss", "anon")], stat["shmem"], stat["pgfault"]
 	r.Freed = max(0, r.Private+r.Shared-stat["active_anon"]-stat["inactive_anon"]-stat["unevictable"]) // Such pages are on the lists of files.
-	r.Private += g.swapped(stat)
+	unmapped := stat["active_anon"] + stat["inactive_anon"] + stat["unevictable"] - r.Private - r.Shared
+	r.Lingering, r.MajorFaults = max(0, min(unmapped, stat["swapcached"])), stat["pgmajfault"]
+	r.Swapped = g.swapped(stat) + r.Lingering
+	r.Private += r.Swapped
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r.Limit, r.Extra = g.limits.Memory+g.limits.Extra, g.limits.Extra

@@ -4,20 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strconv"
-	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // A group's limit covers its memory and its swap together. All that it holds then fits in memory, so that reading its
 // pages back, as a cut does, can cost no process, and a host without swap can restore it. See journal/swap.md.
 //
-// Version 1 has a limit on that sum. Version 2 has only one on each part, so there pages go to swap only under
+// Version 1 has a limit on that sum. Version 2 has only one on each part, so there pages go to swap only after
 // [Group.AllowSwap], and [Group.EnforceLimit] keeps the group from filling the room that they leave.
 
 const (
 	legacyLimit, legacySumLimit = "memory.limit_in_bytes", "memory.memsw.limit_in_bytes"
 	// statLag is by how much the kernel's statistics may be out.
 	statLag = 8 << 20
+	// mostSwappiness has the kernel take anonymous pages rather than those of files.
+	mostSwappiness = 200
 )
 
 // setLegacyLimits keeps the limit on memory at or below that on the sum, as the kernel demands. A failure leaves both as they were.
@@ -58,18 +63,47 @@ func (g *Group) limitSwap(bytes int64) error {
 	return nil
 }
 
-// closeSwap passes over a group that an earlier release has let outgrow its limit, and that would die without more swap.
-func (g *Group) closeSwap() error {
-	if g.CheckFit() != nil {
+// settleSwap opens or closes the swap. It passes over a group that an earlier release has let outgrow its limit, and that would die without more.
+func (g *Group) settleSwap() error {
+	if _, unlimited := readNumber(g.paths.Memory, "memory.swap.max"); unlimited != nil && g.CheckFit() != nil {
 		return nil //nolint:nilerr // Each cut reports that.
+	} else if g.Swaps() {
+		return g.limitSwap(2 * g.Limits().Memory) // That holds any extension.
 	}
 	return g.limitSwap(0)
 }
 
-// AllowSwap lets the group's pages go to swap until end, for a caller that is about to page them out. They stay there
-// afterwards, and count towards the limit. Calls must not overlap.
-func (g *Group) AllowSwap() (end func() error, err error) {
-	return sync.OnceValue(func() error { return g.limitSwap(0) }), g.limitSwap(g.Limits().Memory)
+// AllowSwap says whether the group's pages may go to swap, by [Group.Reclaim] or in a shortage of the host's.
+// Those that are there stay, and count towards the limit.
+func (g *Group) AllowSwap(on bool) error {
+	if g.swaps.Swap(on) == on {
+		return nil
+	}
+	return g.settleSwap()
+}
+
+// Swaps reports what AllowSwap was last told.
+func (g *Group) Swaps() bool { return g.swaps.Load() }
+
+// Reclaim has the kernel take about so many bytes from the group, of the pages that it has used least of late. It may take fewer.
+func (g *Group) Reclaim(bytes int64) error {
+	if g.paths.Memory == g.paths.Unified {
+		err := write(g.paths.Memory, "memory.reclaim", fmt.Sprint(bytes, " swappiness=", mostSwappiness))
+		if errors.Is(err, unix.EAGAIN) {
+			return nil
+		}
+		return err
+	}
+	// Version 1 reclaims until a lower limit can be met, and only then sets it. At that limit pages go to swap, so it kills nothing.
+	usage, err := readNumber(g.paths.Memory, "memory.usage_in_bytes")
+	if err != nil || usage < bytes+statLag || g.Limits().Memory == 0 {
+		return err
+	}
+	err = write(g.paths.Memory, "memory.swappiness", strconv.Itoa(mostSwappiness))
+	if lowering := write(g.paths.Memory, legacyLimit, strconv.FormatInt(usage-bytes, 10)); !errors.Is(lowering, unix.EBUSY) {
+		err = errors.Join(err, lowering)
+	}
+	return errors.Join(err, g.adjust(0))
 }
 
 // swapped returns the bytes that the group has in swap alone, given its memory.stat.
@@ -97,7 +131,7 @@ func (g *Group) overdraftLocked() (excess, resident int64) {
 	stat, _ := readStat(g.paths.Memory) // These fail only as the group ends.
 	usage, _ := readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
 	resident = usage - stat["active_file"] - stat["inactive_file"] - stat["slab_reclaimable"]
-	return max(0, resident+g.swapped(stat)-limit), resident
+	return max(0, resident-stat["zswap"]+g.swapped(stat)-limit), resident - stat["swapcached"]
 }
 
 // CheckFit returns an error if reading the group's pages back from swap would take it over its limit.
@@ -111,7 +145,7 @@ func (g *Group) CheckFit() error {
 }
 
 // EnforceLimit has the kernel kill a process, as at its own limit, if a group of version 2 has outgrown the limit on the sum.
-// It spares a group whose swap is open: under [Group.AllowSwap], or because an earlier release has let it outgrow its limit.
+// It spares one that an earlier release, which set no limit on swap, has let outgrow it.
 func (g *Group) EnforceLimit() error {
 	if g.paths.Memory != g.paths.Unified {
 		return nil
@@ -122,10 +156,37 @@ func (g *Group) EnforceLimit() error {
 	if min(excess, resident) <= statLag {
 		return nil
 	}
-	if open, err := readNumber(g.paths.Memory, "memory.swap.max"); open != 0 || err != nil {
+	open, err := readNumber(g.paths.Memory, "memory.swap.max")
+	if err != nil {
 		return nil //nolint:nilerr // No limit reads as "max".
 	}
-	// The write returns once the group fits, which takes a kill.
-	err := write(g.paths.Memory, "memory.max", strconv.FormatInt(resident-statLag/8, 10))
-	return errors.Join(err, g.limitLocked(g.limits.Memory))
+	// Without swap, the second write returns once the group fits, which takes a kill.
+	return errors.Join(
+		write(g.paths.Memory, "memory.swap.max", "0"), write(g.paths.Memory, "memory.max", strconv.FormatInt(resident-statLag/8, 10)),
+		g.limitLocked(g.limits.Memory), write(g.paths.Memory, "memory.swap.max", strconv.FormatInt(open, 10)))
+}
+
+// KeepCallerResident moves the caller into its [Leaf], whose pages never go to swap. Its later children are there too.
+func KeepCallerResident() error {
+	p, err := Below("any")
+	if err != nil {
+		return err
+	}
+	leaf := filepath.Join(filepath.Dir(p.Memory), Leaf)
+	if err := errors.Join(p.delegate(Limits{Memory: Unbounded}), os.MkdirAll(leaf, 0o755), write(leaf, "cgroup.procs", "0")); err != nil {
+		return err
+	}
+	if p.Memory == p.Unified {
+		p.Unified = leaf
+	}
+	p.Memory = leaf
+	return p.KeepResident()
+}
+
+// KeepResident keeps the pages of the group at p out of swap.
+func (p Paths) KeepResident() error {
+	if p.Memory == p.Unified {
+		return write(p.Memory, "memory.swap.max", "0")
+	}
+	return write(p.Memory, "memory.swappiness", "0")
 }

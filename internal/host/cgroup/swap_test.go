@@ -95,21 +95,16 @@ func needSwap(t *testing.T) {
 
 // pageOut returns once most of the holder is in swap alone.
 func (h holder) pageOut(t *testing.T, least int64) {
-	end, err := h.AllowSwap()
-	// An os.File would wait for ever after the EAGAIN.
-	reclaim, openErr := unix.Open(filepath.Join(h.paths.Memory, h.memoryFile("memory.force_empty", "memory.reclaim")), unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	check(t, err, openErr)
-	defer unix.Close(reclaim)
+	check(t, h.AllowSwap(true))
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		if !h.survives(0) || time.Since(began) > time.Minute {
 			t.Fatal("its pages did not go to swap")
 		}
-		_, _ = unix.Write(reclaim, []byte("64M")) // It drops those that have been written, and then fails.
+		check(t, h.Reclaim(2*mib)) // It drops those that have been written.
 		if stat, _ := readStat(h.paths.Memory); h.swapped(stat) >= least {
 			break
 		}
 	}
-	check(t, end())
 }
 
 func TestTheLimitOnSwapFollowsThatOnMemory(t *testing.T) {

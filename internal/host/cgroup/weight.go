@@ -29,6 +29,9 @@ func (g *Group) Throttle() (release func()) {
 	return func() { g.shift(&g.quota.throttled, false) }
 }
 
+// Brake is like Throttle, but lasts until it is turned off, and gives way to each Boost.
+func (g *Group) Brake(on bool) { g.shift(&g.quota.braked, on) }
+
 // weigh only changes who waits, so a refusal is no error.
 func (p Paths) weigh(percent int) {
 	switch p.CPU {

@@ -43,6 +43,7 @@ import (
 	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/reclaim"
 	"github.com/stet-run/stet/internal/node/replica"
 	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/node/sched"
@@ -73,6 +74,8 @@ type Config struct {
 	Store   blob.Config
 	Network *network.Node
 	Fence   *fence.Fence
+	// Reclaimer may be nil.
+	Reclaimer *reclaim.Reclaimer
 	// SharedDisk, unless it is empty, is the directory of its [room.Neighbours].
 	SharedDisk string
 	// Hide lists host paths, besides Dir, that actors must not see.

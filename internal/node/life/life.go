@@ -71,8 +71,8 @@ type life struct {
 	// ran is the last epoch that may have been heard here. It is kept for as long as its head may name this worker.
 	ran     uint64
 	retryAt time.Duration
-	// reserved is the memory that is kept for its rebuild.
-	reserved int64
+	// reserved and reservedSwap are the memory and the swap that are kept for its rebuild.
+	reserved, reservedSwap int64
 	// reservedDisk is the same for its files, until it runs.
 	reservedDisk int64
 }
@@ -105,7 +105,7 @@ type instance struct {
 func (l *life) become(s State) {
 	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy() || l.node.cordon != 0
 	if l.state = s; s != Restoring {
-		l.reserved = 0
+		l.reserved, l.reservedSwap = 0, 0
 	}
 	if s != Restoring && s != Frozen {
 		l.reservedDisk = 0

@@ -28,6 +28,8 @@ import (
 type Node struct {
 	// Room, if not nil, returns the bytes of memory that are left beside the instances which have been rebuilt.
 	Room func() int64
+	// SwapRoom is the same for the cold pages of an actor that arrives.
+	SwapRoom func() int64
 	// DiskRoom, if not nil, returns the bytes for files that are left beside the instances which run.
 	DiskRoom func() int64
 

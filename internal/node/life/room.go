@@ -28,9 +28,22 @@ func (l *life) reserve(h heads.Head) error {
 		return n.refusal()
 	}
 	return cmp.Or(
-		l.reserveOf("memory", h.Footprint.Memory, n.Room, func(l *life) *int64 { return &l.reserved }),
+		l.reserveOf("memory", h.Footprint.Memory-l.reserveSwap(h.Footprint.Cold()), n.Room, func(l *life) *int64 { return &l.reserved }),
 		l.reserveOf("disk", h.Footprint.Files, n.DiskRoom, func(l *life) *int64 { return &l.reservedDisk }),
 		n.refusal())
+}
+
+// reserveSwap keeps swap for as many of the cold bytes as fit there, and returns how many.
+func (l *life) reserveSwap(cold int64) int64 {
+	if l.reservedSwap = 0; l.node.SwapRoom == nil || cold == 0 {
+		return 0
+	}
+	left := l.node.SwapRoom()
+	for _, other := range l.node.actors {
+		left -= other.reservedSwap
+	}
+	l.reservedSwap = max(0, min(cold, left))
+	return l.reservedSwap
 }
 
 // reserveOf keeps need bytes of one resource, of which each instance has its share, and fails if they do not fit. Room may be nil.

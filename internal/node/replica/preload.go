@@ -37,7 +37,7 @@ func memorySpaces(g *packstore.Generation) (names []string, size uint64) {
 }
 
 // update brings the pages up to a generation, and reports whether it holds all of its memory.
-// It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
+// It holds none of an actor whose forks make that more than its limit, that the host can hardly spare, or that was mostly in swap.
 func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -48,7 +48,7 @@ func (p *preloaded) update(ctx context.Context, g *packstore.Generation, limit i
 	defer p.expiry.Reset(preloadFor)
 	p.forgetChangesLocked(g, names)
 	// Pages that were replaced leave gaps, so the copy can be larger than what it holds.
-	if held := p.pages.Size(); size > uint64(limit) || held > 2*uint64(limit) || !p.ledger.MayPreload(size-min(size, held)) {
+	if held := p.pages.Size(); size > uint64(limit) || g.Manifest.Footprint.MostlySwapped() || held > 2*uint64(limit) || !p.ledger.MayPreload(size-min(size, held)) {
 		p.pages.Retain(nil)
 		return false
 	}

@@ -28,11 +28,13 @@ const (
 type Profile struct {
 	// RecentMemory and RecentFiles are the bytes that its last few generations have written. Files is the size of its volume.
 	RecentMemory, RecentFiles, Files uint64
+	// Swapped says that most of its memory was in swap.
+	Swapped bool
 }
 
 // ProfileOf walks the index of a generation.
 func ProfileOf(g *packstore.Generation) Profile {
-	return Profile{RecentMemory: g.Recent("mem/"), RecentFiles: g.Recent(volume.Space), Files: g.Space(volume.Space).Present().Len()}
+	return Profile{RecentMemory: g.Recent("mem/"), RecentFiles: g.Recent(volume.Space), Files: g.Space(volume.Space).Present().Len(), Swapped: g.Manifest.Footprint.MostlySwapped()}
 }
 
 // NeedsFiles reports whether the actor was so busy with its files that it had better have them all.
@@ -156,6 +158,9 @@ func Choose(plan life.Plan, p Profile, now time.Time) Strategy {
 		}
 	case life.Browse:
 		s.Check, s.MayGoElsewhere = volume.IfUnknown, false
+	}
+	if p.Swapped && !hot { // Its working set is small, and the rest has a long way to go.
+		s.Memory = Backfill
 	}
 	if !plan.Final {
 		s.older, s.insists = volume.Rehearse, false

@@ -153,7 +153,7 @@ func openHost(ctx context.Context, c Config) (_ *realHost, err error) {
 		}
 	}
 	h.actors, err = actor.OpenHost(actor.Config{
-		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide, Show: c.Show, DenySandboxes: c.DenySandboxes,
+		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Reclaimer: c.reclaimer, Hide: c.Hide, Show: c.Show, DenySandboxes: c.DenySandboxes,
 		SharedDisk: c.SharedDisk, Bandwidth: c.Bandwidth, StageMemory: c.StageMemory, AdmitLabel: c.leader.admitLabel, Sweep: c.leader.sweep, Version: c.cluster, Keys: c.keys,
 	})
 	return h, err

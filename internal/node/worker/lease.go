@@ -276,7 +276,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 	memory := w.memory.Load()
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise, Zone: w.Zone,
-		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
+		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, SwapFreeBytes: memory.swap, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
 		Leaving: w.leaving.Load(), Version: uint32(version.Current), ClusterVersion: w.cluster.Heard(), ClockMs: time.Now().UnixMilli(),
 	}
 	req.Restarting = w.ctx.Err() != nil || w.recovering.Err() == nil

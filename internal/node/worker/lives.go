@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
 // lives runs the state machine of a worker's instances: it feeds it events, and carries out its steps.
@@ -44,6 +45,7 @@ func newLives(w *worker) *lives {
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
 	l.node.Room, l.node.DiskRoom = l.room, func() int64 { return w.host.DiskForRestores() }
+	l.node.SwapRoom = func() int64 { return w.memory.Load().swap }
 	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
 	return l
 }
@@ -161,7 +163,7 @@ func (l *lives) room() int64 {
 
 // recovered takes charge of an instance that the last worker has left.
 func (l *lives) recovered(in Instance) {
-	r := l.add(in, 0)
+	r := l.add(in, format.Footprint{})
 	l.worker.adopt(r)
 	remotes, bereft := l.worker.relay.Bereft(in.ID(), r.epoch)
 	durable := in.Spec().DurableConnections
@@ -179,11 +181,12 @@ func (l *lives) recovered(in Instance) {
 	go l.watch(r)
 }
 
-// add takes an instance that will have so many bytes of memory once all are loaded.
-func (l *lives) add(in Instance, memory int64) *running {
+// add takes an instance that will have that size once it is loaded.
+func (l *lives) add(in Instance, size format.Footprint) *running {
 	w := l.worker
 	r := newRunning(w.ctx, in)
-	r.usage.expect(memory)
+	r.usage.expect(size.Memory)
+	r.usage.cold = min(size.Cold(), w.reclaimer.Room())
 	w.connect(r)
 	w.mu.Lock()
 	defer w.mu.Unlock()

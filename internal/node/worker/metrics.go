@@ -36,6 +36,7 @@ var (
 	changedMetric    = actorMetric("changed_bytes_total", "Bytes of its cuts, before compression.")
 	uploadedMetric   = actorMetric("uploaded_bytes_total", "Bytes committed, as stored.")
 	memoryMetric     = actorMetric("memory_bytes", "Memory charged to the actor.")
+	swappedMetric    = actorMetric("swapped_bytes", "The part of its memory that is in swap.")
 	stagedMetric     = actorMetric("staged_bytes", "Memory of the worker that holds the actor's changed pages.")
 	cpuMetric        = actorMetric("cpu_seconds_total", "Processor time of the actor.")
 
@@ -90,7 +91,7 @@ func (w statusService) readMetrics(report monitor.Report) {
 			commitsMetric: float64(s.Checkpoints), failuresMetric: float64(s.Failed),
 			lastPauseMetric: s.LastPause.Seconds(), maxPauseMetric: s.MaxPause.Seconds(),
 			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes), sentMetric: float64(s.FollowerBytes),
-			memoryMetric: float64(s.Memory), stagedMetric: float64(s.Staged), cpuMetric: s.CPUTime.Seconds(),
+			memoryMetric: float64(s.Memory), swappedMetric: float64(s.Swapped), stagedMetric: float64(s.Staged), cpuMetric: s.CPUTime.Seconds(),
 		} {
 			report(metric, value, name, r.ID())
 		}

@@ -19,14 +19,18 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-// A memory is in bytes. Available is what the machine has left, and free what the worker's setting leaves of that.
-type memory struct{ total, free, available int64 }
+// A memory is in bytes. Available is what the machine has left, and free what the worker's setting and its actors' slack leave of that.
+// Swap is the room there for further actors' cold pages.
+type memory struct{ total, free, available, swap int64 }
 
 // A load is what is reported of an instance.
 type load struct {
 	memory, disk int64
+	// cold is the part of memory that is in swap or on its way there, less slack.
+	cold int64
 	// extra is what restores have added to its limit on memory.
 	extra                    int64
 	cpu                      float64
@@ -45,6 +49,8 @@ type usage struct {
 	changed     uint64
 	// unloaded is the part of memory that a restore has yet to load.
 	unloaded int64
+	// swapped is what it has in swap.
+	swapped int64
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed time.Time
 	// overdue counts the samples in a row at which its checkpoint was.
@@ -69,6 +75,26 @@ func (u *usage) weigh(s actor.Status) int64 {
 		u.unloaded = 0
 	}
 	return needed + u.unloaded
+}
+
+// cool follows weigh, and reports whether the instance's cold part has changed much. That does not shrink while a restore fills it.
+func (u *usage) cool(s actor.Status) bool {
+	u.swapped = s.Swapped
+	cold := format.Footprint{Memory: u.memory, Swapped: s.Swapped}.Cold()
+	if u.unloaded > 0 {
+		cold = max(cold, u.cold)
+	}
+	if max(cold-u.cold, u.cold-cold) <= (u.memory-u.cold)/8 && u.cold <= u.memory {
+		return false
+	}
+	u.cold = min(cold, u.memory)
+	return true
+}
+
+// claims returns the memory and the swap that the instance is counted to have, and has yet to take.
+func (u *usage) claims() (memory, swap int64) {
+	swap = max(0, min(u.cold-u.swapped, u.unloaded))
+	return u.unloaded - swap + max(0, u.swapped-u.cold), swap
 }
 
 // hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
@@ -133,7 +159,7 @@ func (w *worker) reportLocked() *v1.Report {
 	for _, e := range state.Running {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
-			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
+			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory - r.usage.cold, ColdBytes: r.usage.cold, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
 			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra), CutHolder: r.usage.cutHolder,
 			SlowFollower: r.usage.slowFollower, Busy: r.usage.busy,
 		})
@@ -225,6 +251,9 @@ func (w *worker) watchUsage() error {
 				u.memory, u.cpu = needed, cpu
 				w.version++
 			}
+			if u.cool(s) {
+				w.version++
+			}
 			if max(s.Disk-u.disk, u.disk-s.Disk) > u.disk/8+16<<20 {
 				u.disk = s.Disk
 				w.version++
@@ -286,17 +315,18 @@ func (w *worker) sampleMemory() error {
 	if err != nil {
 		return fmt.Errorf("read free memory: %w", err)
 	}
-	m := &memory{total: int64(*info.MemTotalBytes), free: int64(*info.MemAvailableBytes), available: int64(*info.MemAvailableBytes)}
+	m := &memory{total: int64(*info.MemTotalBytes), free: int64(*info.MemAvailableBytes), available: int64(*info.MemAvailableBytes), swap: w.reclaimer.Room()}
 	var used int64
 	w.mu.Lock()
 	for _, r := range w.lives.built {
-		used, m.free = used+r.usage.memory, m.free-r.usage.unloaded
+		memory, swap := r.usage.claims()
+		used, m.free, m.swap = used+r.usage.memory-r.usage.cold, m.free-memory, m.swap-swap
 	}
 	w.mu.Unlock()
 	if w.Memory > 0 {
 		m.total, m.free = min(m.total, w.Memory), min(m.free, w.Memory-used)
 	}
-	m.free = max(0, m.free)
+	m.free, m.swap = max(0, m.free), max(0, m.swap)
 	w.memory.Store(m)
 	return nil
 }

@@ -38,3 +38,24 @@ func TestAnInstanceCountsInFullWhileItsMemoryLoads(t *testing.T) {
 		t.Errorf("while it later waits for a block, it counts %d", got)
 	}
 }
+
+func TestAnInstanceCountsByItsWorkingSetAndSomeSlack(t *testing.T) {
+	var u usage
+	u.expect(1000)
+	u.cold = 750
+	for _, c := range []struct {
+		status                actor.Status
+		counted, memory, swap int64
+	}{
+		{actor.Status{Waiting: true}, 250, 250, 750},
+		{actor.Status{Memory: 600, Swapped: 400, Waiting: true}, 250, 50, 350},
+		{actor.Status{Memory: 1000, Swapped: 800}, 250, 50, 0},
+		{actor.Status{Memory: 1000}, 1000, 0, 0},
+	} {
+		u.memory = u.weigh(c.status)
+		u.cool(c.status)
+		if memory, swap := u.claims(); u.memory-u.cold != c.counted || memory != c.memory || swap != c.swap {
+			t.Errorf("%+v: it counts as %d, and claims %d and %d", c, u.memory-u.cold, memory, swap)
+		}
+	}
+}

@@ -37,6 +37,7 @@ import (
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/reclaim"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -69,6 +70,8 @@ type Config struct {
 	DenySandboxes bool
 	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.
 	Memory int64
+	// Swap says which swap may hold the cold pages of waiting actors.
+	Swap reclaim.Setting
 	// SharedDisk, unless it is empty, is where the nodes that share its disk keep their accounts of that.
 	SharedDisk string
 	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
@@ -85,9 +88,10 @@ type Config struct {
 	// StopTimeout is the time that it has for such a drain. 0 means the default.
 	StopTimeout time.Duration
 
-	images *importer    // nil on a host that is not this machine
-	relay  relay.Config // the same
-	leader *controlLink // the same
+	images    *importer          // nil on a host that is not this machine
+	relay     relay.Config       // the same
+	leader    *controlLink       // the same
+	reclaimer *reclaim.Reclaimer // the same
 	// cluster is the highest version that a leader has told of.
 	cluster *version.Cluster
 	// keys has the rings that the worker has been lent.
@@ -174,6 +178,10 @@ func Run(ctx context.Context, config Config) error {
 	wallclock.Recall(timeFile)
 	go wallclock.Keep(ctx, timeFile)
 	config.keys = &keyring.Cache{}
+	config.reclaimer = reclaim.New(config.Swap)
+	reclaiming, stopReclaiming := context.WithCancel(context.WithoutCancel(ctx)) // A drain may follow the end of ctx.
+	defer stopReclaiming()
+	go config.reclaimer.Run(reclaiming)
 	host, err := openHost(ctx, config)
 	if err != nil {
 		return err

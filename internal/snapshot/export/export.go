@@ -47,6 +47,7 @@ type Header struct {
 func (h Header) encode() ([]byte, error) {
 	h.Spec.Inject, h.Spec.Authority = nil, ""                // A rule's own text may be a key.
 	h.Spec.Quiet, h.Spec.Punctual = 0, nil                   // An import is woken for no timer.
+	h.Footprint.Swapped = 0                                  // It was the host's doing.
 	if c := &h.Image.Config; h.Version < version.Templates { // Such a cluster builds nothing.
 		h.Image.Private, c.Shell, c.OnBuild, c.Start, c.Ready = false, nil, false, nil, nil
 	}

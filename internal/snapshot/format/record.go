@@ -142,12 +142,24 @@ var ErrCorrupt = errors.New("corrupt snapshot")
 // A Footprint is the bytes that an actor took of its worker at a cut. It is zero if that was not recorded.
 type Footprint struct {
 	Memory int64 `json:"memory,omitempty"`
-	Disk   int64 `json:"disk,omitempty"`
+	// Swapped is the part of Memory that was in swap, and that a restore may put there again.
+	Swapped int64 `json:"swapped,omitempty"`
+	Disk    int64 `json:"disk,omitempty"`
 	// Files is the part of Disk that a restore needs, if that was recorded. It has no copies, and nothing that fallocate has only set aside.
 	Files int64 `json:"files,omitempty"`
 	// Limit is the one on memory that it had, if that was recorded.
 	Limit int64 `json:"limit,omitempty"`
 }
+
+// Cold returns the part of Memory for which a worker with room in its swap needs no memory. The rest of Swapped is slack, for when the actor wakes.
+func (f Footprint) Cold() int64 {
+	const slackShare = 16
+	swapped := max(0, min(f.Swapped, f.Memory))
+	return swapped - swapped/slackShare
+}
+
+// MostlySwapped reports whether the actor was waiting on a worker that reclaims.
+func (f Footprint) MostlySwapped() bool { return f.Cold() > f.Memory/2 }
 
 // MemoryToRestore returns the limit under which a generation is rebuilt. One that was cut before the actor's was lowered may need more.
 func (f Footprint) MemoryToRestore(limit int64) int64 {
