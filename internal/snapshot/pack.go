@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -240,25 +241,18 @@ func (p *packer) finish() error {
 
 // addPages stores the wanted pages of a space, except those that are unchanged.
 func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
-	var batch page.Ranges
-	var size uint64
-	start := func() {
-		ranges := batch
-		work.Go(func() error { return p.addFrame(in, ranges) })
-		batch, size = nil, 0
-	}
-	for _, r := range want {
-		for r.Start < r.End && p.ctx.Err() == nil {
-			n := min(r.Len(), format.FrameBytes-size)
-			batch = append(batch, page.Range{Start: r.Start, End: r.Start + n})
-			r.Start += n
-			if size += n; size == format.FrameBytes {
-				start()
+	const share = 4 // Starting a goroutine, and growing its stack, costs a good part of a frame.
+	frames := slices.Collect(want.Batches(format.FrameBytes))
+	var next atomic.Int64
+	for range min(parallelFrames, (len(frames)+share-1)/share) {
+		work.Go(func() error {
+			for n := next.Add(1); n <= int64(len(frames)) && p.ctx.Err() == nil; n = next.Add(1) {
+				if err := p.addFrame(in, frames[n-1]); err != nil {
+					return err
+				}
 			}
-		}
-	}
-	if size > 0 {
-		start()
+			return nil
+		})
 	}
 }
 

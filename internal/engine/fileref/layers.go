@@ -19,6 +19,9 @@ import (
 
 // locate is [sandbox.Sandbox.Locate], and also finds the copy of a deleted host file, if the host shows it.
 func (t *Table) locate(fd int, st *unix.Stat_t, link Link, deleted bool) (sandbox.Place, uint64, error) {
+	if link.onHost {
+		return sandbox.OnHost, 0, nil
+	}
 	if deleted && st.Mode&unix.S_IFMT != unix.S_IFDIR && t.sb.Devices().IsOverlay(st.Dev) {
 		var r kernel.Reader
 		node := r.Container("ovl_inode", "vfs_inode", r.Field("file", r.File(fd), "f_inode"))
@@ -91,6 +94,7 @@ func (t *Table) AddMapped(magicLink string, openFile uint64) (ID, error) {
 	if place, _, err := t.locate(handle, &st, link, deleted); err != nil {
 		return 0, err
 	} else if place == sandbox.OnHost {
+		link.onHost = true
 		return t.AddKnown(handle, &st, link)
 	}
 	e := t.entry(name{inode: inodeOf(&st), link: link.Text, original: true})

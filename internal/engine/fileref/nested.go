@@ -26,6 +26,8 @@ import (
 type Link struct {
 	Text string
 	At   mounts.Location
+	// onHost says that the file has been found unchanged in a system directory already.
+	onHost bool
 }
 
 // Readlink returns the link of the caller's descriptor.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	evictAfter = 10 * time.Second
 	// A volume that has this many reads in that time outgrows its own cache.
 	busyReads = 32
+	// A server gives memory back only after so much traffic, or when that has ended. It takes most of the time of one that serves a trickle.
+	tidyBytes = 4 << 20
 )
 
 // A hostCache is a block file that looks after its pages in the host's cache. Goroutines may share it.
@@ -75,16 +79,25 @@ func (c *hostCache) wakeLocked() {
 func (c *hostCache) tend() error {
 	const tick = 250 * time.Millisecond
 	policy := cachePolicy{since: time.Now()}
+	untidy := tidyBytes // What it has served since it last gave memory back. Its start counts as that much.
 	for {
-		if !policy.used {
-			<-c.busy
-			policy.since = time.Now()
+		var due <-chan time.Time
+		if policy.used {
+			due = time.After(time.Until(policy.since.Add(evictAfter)))
 		}
-		time.Sleep(tick)
+		select {
+		case <-due:
+		case <-c.busy:
+			if !policy.used {
+				policy.since = time.Now()
+			}
+			time.Sleep(tick)
+		}
 		c.mu.Lock()
 		served := c.traffic
 		c.traffic = traffic{}
 		c.mu.Unlock()
+		untidy += served.written + served.reads*page.Size
 		step := policy.next(time.Now(), served)
 		if step >= writeBack {
 			if err := c.writeBack(); err != nil {
@@ -95,8 +108,11 @@ func (c *hostCache) tend() error {
 			if err := unix.Fadvise(int(c.file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 				return os.NewSyscallError("evict blocks", err)
 			}
+		}
+		if step == evict && (untidy >= tidyBytes || !policy.used) {
 			debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
 			unmapProgram()
+			untidy = 0
 		}
 	}
 }
