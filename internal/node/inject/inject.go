@@ -24,8 +24,8 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-// requestMemory is what a request is taken to hold, with its buffers and its share of HTTP/2's windows.
-const requestMemory = 256 << 10
+// requestMemory is what a request is taken to hold. One that has stalled in both directions holds twice as much.
+const requestMemory = replyWindow
 
 // Config describes the egress node.
 type Config struct {

@@ -3,6 +3,7 @@ package inject
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -69,6 +70,8 @@ type rig struct {
 	// trusted has the tenant's authority and the server's.
 	trusted  *x509.CertPool
 	sessions sync.WaitGroup
+	// fars are the first connections of those.
+	fars []net.Conn
 }
 
 func listen(t testing.TB) net.Listener {
@@ -108,6 +111,7 @@ func (r *rig) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 		return nil, err
 	}
 	r.sessions.Add(1)
+	r.fars = append(r.fars, far)
 	return r.Interpose(fair.Lone("actor"), Far{far.(*net.TCPConn), redial}, r.sessions.Done)
 }
 
@@ -364,4 +368,30 @@ func TestTheNarrowestHostChoosesTheRules(t *testing.T) {
 			t.Errorf("%s gets %q, want %q", name, got, want)
 		}
 	}
+}
+
+func TestTheServersConnectionEndsWithTheActors(t *testing.T) {
+	bothProtocols(t, func(t *testing.T, r *rig, c *http.Client, _ string) {
+		var near net.Conn
+		c.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
+			near, err = r.dial(ctx, "", "")
+			return near, err
+		}
+		r.server.HandleFunc("/endless", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.Copy(w, rand.Reader) })
+		r.requests.Total = 1
+		res := r.open(c, http.MethodGet, "https://api.example/endless", nil)
+		defer res.Body.Close()
+		first := near
+		if got := r.get(c, "https://api.example/"); !strings.HasPrefix(got, "503") {
+			t.Errorf("a request beyond the actor's share gives %q", got)
+		}
+		first.Close()
+		near.Close()
+		r.sessions.Wait()
+		for _, far := range r.fars {
+			for far.SetDeadline(time.Time{}) == nil {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	})
 }

@@ -27,7 +27,7 @@ var silent = log.New(io.Discard, "", 0)
 
 // serve returns once the connection has ended, and every request on it.
 func (s *session) serve(ctx context.Context, conn *tls.Conn) {
-	defer s.upstream.close()
+	defer s.upstream.CloseIdleConnections()
 	defer context.AfterFunc(ctx, func() { tunnel.Abort(conn) })()
 	var handling sync.RWMutex
 	only := &oneConnection{conn: make(chan net.Conn, 1), address: conn.LocalAddr()}
@@ -45,7 +45,7 @@ func (s *session) serve(ctx context.Context, conn *tls.Conn) {
 			}
 		},
 		ErrorLog: silent, MaxHeaderBytes: maxHeaderBytes, DisableGeneralOptionsHandler: true,
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10},
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: uploadWindow, MaxReceiveBufferPerConnection: uploadsWindow},
 	}
 	_ = server.Serve(only) // It ends with the connection.
 	handling.Lock()
@@ -94,9 +94,10 @@ func (s *session) handle(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusMisdirectedRequest, "this connection serves only %s", s.name)
 		return
 	}
-	free, err := s.requests.Await(r.Context(), s.owner)
-	if err != nil {
-		panic(http.ErrAbortHandler)
+	free := s.requests.TryFor(s.owner)
+	if free == nil {
+		refuse(w, http.StatusServiceUnavailable, "the actor has its share of the egress node's requests: try again when some have ended")
+		return
 	}
 	defer free()
 	ctx := r.Context()
