@@ -77,4 +77,4 @@ A cached build gave the same tree as the first, and a changed mode, link or empt
 An actor whose template had been removed and pruned went through a failover from its follower's cut, a fork, an export and an import with its files whole.
 
 It found that a step's holes were packed as zeros: `truncate -s 3G` had not ended after 45 s, and 292 GiB, the size of the `lastlog` that `useradd -u 1000680000` makes, showed neither progress nor an error in 25 s.
-It also noted that `stet cp` makes root's files in a template that has a `USER`, as the manual says.
+It also noted that `stet cp` made root's files in a template that has a `USER`. The archive now names that user as their owner, which needs no `chown` in the image and keeps set-id bits.

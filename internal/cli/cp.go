@@ -27,6 +27,7 @@ func (a *app) cp() *cobra.Command {
 		Use:   "cp SOURCE NAME:PATH | NAME:PATH DEST",
 		Short: "Copy files into or out of an actor",
 		Long: `Copy a file or a tree into or out of an actor, keeping modes and links.
+What is copied in belongs to the actor's user.
 
 As with cp -r, the copy goes inside a destination that is a directory, and a
 source that ends in /. stands for its contents. Paths in the actor start at its working directory.

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
+	rpc "connectrpc.com/connect"
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/archive"
@@ -46,10 +47,29 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	if err != nil || len(plan.entries) == 0 {
 		return err
 	}
+	deliver := archive.Delivery
+	if plan.owner, err = userOf(ctx, c, to.actor); err != nil {
+		return err
+	} else if plan.owner != (archive.Owner{}) {
+		deliver = archive.OwnedDelivery
+	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: archive.Delivery("./" + plan.scripts()), Stdin: r, Durable: true})
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver("./" + plan.scripts()), Stdin: r, Durable: true})
+}
+
+// userOf returns as whom an actor's commands run. That is root if none can run as its image's user, as a copy may be meant to mend that.
+func userOf(ctx context.Context, c *client.Client, actor string) (owner archive.Owner, _ error) {
+	const script = `while read -r field id _; do case $field in Uid: | Gid:) printf '%s ' "$id";; esac; done </proc/self/status`
+	var ids head
+	code, err := c.Exec(ctx, client.Exec{Actor: actor, Dir: "/", Args: []string{"sh", "-c", script}, Stdout: &ids})
+	if err == nil && code == 0 {
+		_, err = fmt.Sscan(string(ids), &owner.UID, &owner.GID)
+	} else if rpc.CodeOf(err) == rpc.CodeInvalidArgument {
+		err = nil
+	}
+	return owner, err
 }
 
 // surveyScript prints a letter for what is in the place of each entry.
@@ -72,6 +92,7 @@ func operand(name string) string { return shellescape.Quote("./" + name) }
 // that, and renamed once all has arrived. So a copy that breaks off changes nothing, nor does any change a directory's mode.
 type delivery struct {
 	stage string
+	owner archive.Owner
 	// entries have their staged names.
 	entries []archive.Entry
 	// moves has, for each directory that exists, the staged names of what goes into it.
@@ -125,6 +146,7 @@ func (d *delivery) write(w io.Writer) error {
 		}
 	}
 	p := archive.NewPacker(w)
+	p.Owner = d.owner
 	// In braces, no line runs unless the script is whole.
 	addScript := func(name string, lines fmt.Stringer) error {
 		return p.AddText(d.scripts()+name, fmt.Sprint("{\n", lines, "}\n"))

@@ -99,6 +99,11 @@ func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 	c.Run("cp", "child:/data/first", local)
 	c.Run("cp", local+"/first", "child:copy")
 	c.Run("exec", "child", "--", "test", "-s", "/work/here/copy")
+	must(t, os.Chmod(local, 0o700))
+	c.Run("cp", local, "child:/data/private")
+	c.Run("exec", "child", "--", "sh", "-c", "test -O /work/here/copy -a -G /work/here/copy -a ! -O /data && echo more >>/data/private/first && rm /data/private/first")
+	asRoot("child", "mv /etc/passwd /etc/group /data/private") // Its user is now unknown, and a copy can mend that.
+	c.Run("cp", local+"/first", "child:/etc/")
 	c.Run("rm", "child")
 	c.Run("image", "rm", id.String())
 	fails(t, c, "no image has the id", "run", "--name", "a", "--image", id.String())

@@ -60,8 +60,14 @@ func Pack(w io.Writer, src, top string, skip func(path string)) error {
 
 const bufferSize = 256 << 10
 
+// An Owner is a user and a group, by their numbers.
+type Owner struct{ UID, GID int }
+
 // A Packer writes a tar stream.
 type Packer struct {
+	// Owner is that of the entries which [Packer.Add] adds.
+	Owner Owner
+
 	buffered *bufio.Writer
 	out      *tar.Writer
 	buf      []byte
@@ -72,7 +78,7 @@ type Packer struct {
 // NewPacker returns one that writes to w in large pieces.
 func NewPacker(w io.Writer) *Packer {
 	buffered := bufio.NewWriterSize(w, bufferSize)
-	return &Packer{buffered, tar.NewWriter(buffered), make([]byte, bufferSize), map[[2]uint64]string{}}
+	return &Packer{buffered: buffered, out: tar.NewWriter(buffered), buf: make([]byte, bufferSize), names: map[[2]uint64]string{}}
 }
 
 // Close ends the stream.
@@ -112,7 +118,7 @@ func (p *Packer) Add(e Entry) error {
 		return err
 	}
 	// The GNU format holds any bytes in a name, and times to the second.
-	header.Name, header.Format = name, tar.FormatGNU
+	header.Name, header.Format, header.Uid, header.Gid = name, tar.FormatGNU, p.Owner.UID, p.Owner.GID
 	if info.IsDir() {
 		header.Name += "/"
 	}
