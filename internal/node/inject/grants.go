@@ -113,13 +113,13 @@ func (c *grantCache) get(ctx context.Context, id, worker string) (*grant, error)
 	}
 
 	c.mu.Lock()
-	doubts, last := e.doubts, c.usableLocked(e)
-	enough := last != nil && (doubts == e.settled && (worker == "" || worker == e.worker) || time.Now().Before(e.askAfter))
+	doubts, last := e.doubts, c.usableLocked(e, worker)
+	enough := last != nil && (doubts == e.settled || time.Now().Before(e.askAfter))
 	c.mu.Unlock()
 	if enough {
 		return last, nil
 	}
-	g, err := c.fetch(id, worker, last == nil)
+	g, err := c.fetch(id, worker, last == nil && worker == "") // A connect is repeated by the actor.
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -135,14 +135,14 @@ func (c *grantCache) get(ctx context.Context, id, worker string) (*grant, error)
 	case code == connect.CodePermissionDenied:
 		return nil, err
 	}
-	if e.askAfter, last = time.Now().Add(askTime), c.usableLocked(e); last == nil {
+	if e.askAfter, last = time.Now().Add(askTime), c.usableLocked(e, worker); last == nil {
 		return nil, fmt.Errorf("%w (%v)", errNoLeader, connect.CodeOf(err))
 	}
 	return last, nil
 }
 
-func (c *grantCache) usableLocked(e *entry) *grant {
-	if e.lastChange > e.settled || time.Since(c.heard) > rideOut {
+func (c *grantCache) usableLocked(e *entry, worker string) *grant {
+	if e.lastChange > e.settled || time.Since(c.heard) > rideOut || worker != "" && worker != e.worker {
 		return nil
 	}
 	return e.grant

@@ -344,12 +344,13 @@ func TestGrantsOutlastTheLeaderUnlessTheyHaveChanged(t *testing.T) {
 	r.leader.failure = connect.NewError(connect.CodeUnavailable, errors.New("away"))
 	r.grants.apply(&v1.WatchGrantsResponse{Gap: true})
 	want("without a leader", "w1", 1, true)
+	want("without a leader, for another worker", "w2", 1, false)
 
 	e := r.grants.entries["actor"]
-	if r.grants.heard = time.Now().Add(-rideOut - time.Second); r.grants.usableLocked(e) != nil {
+	if r.grants.heard = time.Now().Add(-rideOut - time.Second); r.grants.usableLocked(e, "") != nil {
 		t.Error("a grant is used for ever")
 	}
-	if r.grants.apply(&v1.WatchGrantsResponse{Tenants: []string{"acme"}}); r.grants.usableLocked(e) != nil {
+	if r.grants.apply(&v1.WatchGrantsResponse{Tenants: []string{"acme"}}); r.grants.usableLocked(e, "") != nil {
 		t.Error("a grant that has changed is used")
 	}
 }
