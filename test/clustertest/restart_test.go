@@ -64,6 +64,23 @@ func TestARestartWithoutTheStoreKeepsItsActorsRunning(t *testing.T) {
 	check(t, errOf(c.Checkpoint(c.ctx, "w1-0", "")))
 }
 
+// The store's outage begins when the worker has a new lease and its heads, and has yet to check the store.
+func TestARestartThatCannotCheckTheStoreServesItsActors(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 3), c.nodes["w1"]
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if strings.HasPrefix(op.Key, "probe/") {
+			return errCut
+		}
+		return apply()
+	})
+	w1.stop()
+	c.start("w1")
+	c.expect(urls, "w1")
+	equal(t, c.inspect("w1-0").Epoch, 1)
+}
+
 func TestARestartWithoutTheHeadsKeepsItsActorsRunning(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2)

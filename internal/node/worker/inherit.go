@@ -17,14 +17,10 @@ type inheritance struct {
 	// granted is closed by grant, once the controllers have renewed it.
 	granted chan struct{}
 	grant   func()
-	// vouched is closed by vouch, once an actor of the last worker is to be served under a later lease without its head.
-	vouched chan struct{}
-	vouch   func()
 }
 
 func newInheritance(note string) *inheritance {
-	h := &inheritance{granted: make(chan struct{}), vouched: make(chan struct{})}
-	h.vouch = sync.OnceFunc(func() { close(h.vouched) })
+	h := &inheritance{granted: make(chan struct{})}
 	if json.Unmarshal([]byte(note), &h.Bequest) != nil {
 		h.Bequest = lease.Bequest{} // The last worker has left none.
 	}

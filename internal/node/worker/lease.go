@@ -213,7 +213,6 @@ func (w *worker) reprieve(r *running, p life.Reprieve) {
 	}
 	thawedHere := r.described.Load()
 	if (p.Heard || thawedHere) && r.reprieved.Swap(int64(p.Until)) == 0 && !thawedHere {
-		w.inherited.vouch()
 		go func() {
 			if !r.described.Load() {
 				r.connections.Start()

@@ -282,12 +282,14 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 			}
 			return err
 		})
-		select {
-		case <-probed:
-		case <-w.inherited.granted: // The last worker has checked the store.
-		case <-w.inherited.vouched:
-		case <-ctx.Done():
-			return nil
+		// A worker that has left actors or a lease has checked the store. Those actors are served even if the store is away now.
+		if len(w.all()) == 0 {
+			select {
+			case <-probed:
+			case <-w.inherited.granted:
+			case <-ctx.Done():
+				return nil
+			}
 		}
 		group.Go(w.forwardUnderLease)
 		group.Go(w.closeNodes)
