@@ -153,6 +153,7 @@ type session struct {
 	requestID string
 	ephemeral bool
 	started   *timestamppb.Timestamp // Tells its command from an earlier one with that name.
+	again     []string               // What to run if a failover undoes the start. It is nil once that would take back a signal or an exit code.
 	input     chan inputRead
 	// kept is the newest input, keptBytes of it, which ends at the place end of the command's whole input.
 	kept           [][]byte
@@ -185,13 +186,17 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
 		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles, Durable: s.Durable, Started: s.started, Confirms: !s.ephemeral,
+		Again: s.again,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()
 	if err != nil {
 		return err
 	}
-	s.Args, s.started, *served = nil, first.Started, true // It has started, and must never start again.
+	if len(s.Args) > 0 && s.Terminal == nil && !s.SavedFiles {
+		s.again = s.Args
+	}
+	s.Args, s.started, *served = nil, first.Started, true // It has started, and only a failover may have it start again.
 	if err := s.resume(first); err != nil {
 		return localError{err}
 	}
@@ -236,7 +241,7 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 		case s.Terminal = <-s.Resize:
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Resize{Resize: s.Terminal}})
 		case sig := <-signals:
-			if onCopy { // Only the stream reaches a copy of the files.
+			if s.again = nil; onCopy { // Only the stream reaches a copy of the files.
 				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Signal{Signal: int32(sig)}})
 			} else if err := s.queueSignal(sig); err != nil {
 				ourErr, signals = err, nil
@@ -259,6 +264,7 @@ func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 				confirm(<-had)
 			}
 			if s.broken = err != nil; err == nil && s.exitCode != nil {
+				s.again = nil
 				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Done{Done: true}})
 				answer, _ := stream.Receive()
 				s.over = answer.GetFreed() || !first.Confirms || onCopy

@@ -27,6 +27,7 @@ func TestProtocol(t *testing.T) {
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
 			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
 			"build": testTemplateBuilds, "image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort, "keys": testSecretsAndRules,
+			"durable": testDurableConnections,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}
@@ -154,10 +155,37 @@ func testFailover(c *localtest.Cluster, u user) {
 	cat := u.start("cat")
 	u.send(cat, "one ")
 	u.want("POST /files?path=note", "saved", 200, "")
+	runner := u.start(`echo begun; until [ -e end ]; do echo $RANDOM; sleep 0.01; done | tee log`)
+	runner.events.Receive()
+	shown := string(runner.events.Msg().Event.Data.GetStdout())
 	c.Run("fault", "kill", c.Inspect("failover/"+u.actor()).Node)
 	u.send(cat, "two")
 	cat.want("one two")
 	u.want("GET /files?path=note", "", 200, "saved")
+	u.want("POST /files?path=end", "", 200, "")
+	for runner.events.Receive() {
+		shown += string(runner.events.Msg().Event.Data.GetStdout())
+	}
+	check(u.t, runner.events.Err())
+	if log := u.want("GET /files?path=log", "", 200, ""); shown != "begun\n"+log {
+		u.t.Errorf("the reader has had %d bytes, and not the %d that the command has written", len(shown), len(log))
+	}
+}
+
+func testDurableConnections(c *localtest.Cluster, u user) {
+	u.want("POST /sandboxes", `{"metadata":{"stet.durable-connections":"yes"}}`, 400, `use \"true\"`)
+	plain := u.create("")
+	plain.want("POST /sandboxes/{id}/snapshots", `{"name":"plain"}`, 201, "")
+	for _, template := range []string{"base", "plain"} {
+		box := u.create(`{"templateID":"` + template + `","metadata":{"stet.durable-connections":"true"}}`)
+		box.start("printf held").want("held")
+		if a := c.Inspect("durable/" + box.actor()); !a.DurableConnections {
+			u.t.Errorf("a sandbox from %s lacks durable connections", template)
+		}
+	}
+	if c.Inspect("durable/" + plain.actor()).DurableConnections {
+		u.t.Error("a sandbox has durable connections unasked")
+	}
 }
 
 func testPauseAtTimeout(c *localtest.Cluster, u user) {

@@ -294,7 +294,7 @@ func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	}
 	in.mu.Lock()
 	logs, events := in.logs.Mark(), in.events.Mark()
-	in.commands.Mark(last)
+	in.commands.Mark(0, last)
 	c := &fakeCut{close: func(committed bool) {
 		if committed {
 			logs.Committed()

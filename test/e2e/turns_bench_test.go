@@ -35,6 +35,8 @@ var (
 	rateMiB        = flag.Int("rate", 5, "the MiB of those that it changes each second")
 	limit          = flag.Duration("limit", time.Hour, "the time after which no further death begins")
 	bandwidth      = flag.String("bandwidth", "100000000", "a worker's bytes a second for routine checkpoints")
+	replyTime      = flag.Duration("reply", 30*time.Second, "how long a reply takes")
+	storeAsS3      = flag.String("as-s3", "false", "whether the cluster treats its store as S3")
 	calm           = flag.Duration("calm", 4*time.Second, "the least time between a failover and the next death")
 )
 
@@ -83,7 +85,7 @@ func main() {
 const nodeClient = `const u = new URL(process.argv[1]), c = require("http2").connect(u.origin, {rejectUnauthorized: false}), r = c.request({":path": "/" + u.search});
 r.on("data", d => process.stdout.write(d)).on("close", () => { process.exitCode = r.rstCode; c.close() }).end()`
 
-// A model streams replies of 30 s at 7.5 kB/s, and notes when each is asked for. An actor's first is shorter, by chance.
+// A model streams replies at 7.5 kB/s, and notes when each is asked for. An actor's first is shorter, by chance.
 type model struct {
 	mu    sync.Mutex
 	asked map[turnID][]time.Time
@@ -121,7 +123,7 @@ func (m *model) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.asked[id] = append(m.asked[id], time.Now())
 	m.waits = append(m.waits, time.Since(r.Context().Value(connectedKey{}).(time.Time)))
 	m.mu.Unlock()
-	pieces, sum := 600, sha256.New()
+	pieces, sum := int(*replyTime/(50*time.Millisecond)), sha256.New()
 	if fmt.Fprint(sum, r.URL.RawQuery); r.FormValue("turn") == "0" {
 		pieces = mathrand.N(pieces)
 	}
@@ -147,7 +149,7 @@ func BenchmarkTurns(b *testing.B) {
 }
 
 func killReaders(b *testing.B, client []string, durable bool) {
-	c, m, dir := localtest.Start(b, "--workers=2", "--bandwidth="+*bandwidth), &model{asked: map[turnID][]time.Time{}}, b.TempDir()
+	c, m, dir := localtest.Start(b, "--workers=2", "--bandwidth="+*bandwidth, "--as-s3="+*storeAsS3), &model{asked: map[turnID][]time.Time{}}, b.TempDir()
 	if client[0] == "./client" {
 		source := filepath.Join(dir, "client.go")
 		must(b, os.WriteFile(source, []byte(goClient), 0o600))
@@ -182,6 +184,7 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	each(names, func(name string) []string { return []string{"checkpoint", name} })
 	followed, deaths, undone := 0, 0, map[string][]takenBack{}
 	var ages []time.Duration
+	holds, holdCounts := map[string]float64{}, regexp.MustCompile(`send_hold_seconds_(count|sum){outcome="(\w+)"} (\S+)`)
 	for i := 0; i < *kills && b.Elapsed() < *limit; i++ {
 		deaths += len(names)
 		time.Sleep(*calm + mathrand.N(*calm/2))
@@ -191,6 +194,10 @@ func killReaders(b *testing.B, client []string, durable bool) {
 			}
 		}
 		node := fmt.Sprint("worker-", 1+i%2)
+		for _, match := range holdCounts.FindAllStringSubmatch(c.Run("node", "metrics", node), -1) {
+			n, _ := strconv.ParseFloat(match[3], 64)
+			holds[match[2]+"-holds-"+match[1]] += n
+		}
 		c.Run("fault", "kill", node)
 		killed := time.Now()
 		for _, name := range names {
@@ -209,6 +216,9 @@ func killReaders(b *testing.B, client []string, durable bool) {
 	again, covered := m.explain(undone)
 	for unit, n := range map[string]int{"deaths": deaths, "replies": len(m.asked), "asked-again": again, "asked-again-though-covered": covered, "spliced": spliced, "with-follower-cut": followed} {
 		b.ReportMetric(float64(n), unit)
+	}
+	for unit, n := range holds {
+		b.ReportMetric(n, unit)
 	}
 	reportTimes(b, "request", m.waits)
 	reportTimes(b, "cut-age", ages)
@@ -275,7 +285,7 @@ func BenchmarkConnectionCosts(b *testing.B) {
 
 // haul returns how long it takes to give the hauler an order, send it so many bytes, and get so many.
 func haul(b *testing.B, far net.Conn, order string, send, receive int64) time.Duration {
-	began, block := time.Now(), make([]byte, 1<<20)
+	began, block := time.Now(), make([]byte, min(send, 1<<20))
 	fmt.Fprint(far, order)
 	for range send >> 20 {
 		_, err := far.Write(block)

@@ -1365,7 +1365,9 @@ type ExecStart struct {
 	// It is off because it takes those messages. Set it for a named session. See journal/bugs/sdk-8-output-that-never-arrived.md.
 	Confirms bool `protobuf:"varint,14,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// As in StartCommandRequest, which says when to set it.
-	Durable       bool `protobuf:"varint,15,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable bool `protobuf:"varint,15,opt,name=durable,proto3" json:"durable,omitempty"`
+	// With started, in place of args: what to run again if a failover has undone the command before the caller had any output.
+	Again         []string `protobuf:"bytes,16,rep,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1505,13 @@ func (x *ExecStart) GetDurable() bool {
 		return x.Durable
 	}
 	return false
+}
+
+func (x *ExecStart) GetAgain() []string {
+	if x != nil {
+		return x.Again
+	}
+	return nil
 }
 
 type ExecRequest struct {
@@ -2616,9 +2625,11 @@ type ForkRequest struct {
 	SuspendAtExpiry *bool `protobuf:"varint,50,opt,name=suspend_at_expiry,json=suspendAtExpiry,proto3,oneof" json:"suspend_at_expiry,omitempty"`
 	// The copy runs nothing until it is resumed, so it keeps one instant for later forks, and outlives its parent.
 	// It is off because most copies are made to run. Set it for a template. See journal/e2b.md.
-	Suspended     bool `protobuf:"varint,51,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Suspended bool `protobuf:"varint,51,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Gives the copy durable connections, whether or not its parent has them. Spec says when to set it.
+	DurableConnections bool `protobuf:"varint,55,opt,name=durable_connections,json=durableConnections,proto3" json:"durable_connections,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
@@ -2752,6 +2763,13 @@ func (x *ForkRequest) GetSuspendAtExpiry() bool {
 func (x *ForkRequest) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
+	}
+	return false
+}
+
+func (x *ForkRequest) GetDurableConnections() bool {
+	if x != nil {
+		return x.DurableConnections
 	}
 	return false
 }
@@ -5329,7 +5347,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xb0\x03\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xc6\x03\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -5348,7 +5366,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"savedFiles\x124\n" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12\x1a\n" +
 	"\bconfirms\x18\x0e \x01(\bR\bconfirms\x12\x18\n" +
-	"\adurable\x18\x0f \x01(\bR\adurable\"\xf1\x01\n" +
+	"\adurable\x18\x0f \x01(\bR\adurable\x12\x14\n" +
+	"\x05again\x18\x10 \x03(\tR\x05again\"\xf1\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +
@@ -5425,7 +5444,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vunless_kept\x18\x03 \x01(\bR\n" +
 	"unlessKept\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xec\x04\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\x9d\x05\n" +
 	"\vForkRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x1e\n" +
@@ -5444,7 +5463,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06inject\x18\xa3\x01 \x01(\v2\x0f.stet.v1.InjectR\x06inject\x12\x12\n" +
 	"\x04node\x18, \x01(\tR\x04node\x12/\n" +
 	"\x11suspend_at_expiry\x182 \x01(\bH\x01R\x0fsuspendAtExpiry\x88\x01\x01\x12\x1c\n" +
-	"\tsuspended\x183 \x01(\bR\tsuspended\x1a9\n" +
+	"\tsuspended\x183 \x01(\bR\tsuspended\x12/\n" +
+	"\x13durable_connections\x187 \x01(\bR\x12durableConnections\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +

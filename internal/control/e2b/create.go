@@ -74,6 +74,10 @@ func (o createOptions) settings() (*v1.ForkRequest, error) {
 			return nil, invalid("invalid metadata key %.80q: those that begin with %q are reserved", key, ownLabels)
 		}
 	}
+	choice, chosen := o.Metadata[durableKey]
+	if req.DurableConnections = choice == "true"; chosen && !req.DurableConnections {
+		return nil, invalid(`invalid value %.80q of the metadata key %s: use "true", or leave it out`, choice, durableKey)
+	}
 	n := network{Internet: o.Internet}
 	err := decodeOptions(o.Network, &n)
 	if err == nil {
@@ -123,7 +127,9 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	if b.label(unpreparedLabel) != "" {
+	if req.DurableConnections && !b.actor.Spec.DurableConnections {
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "the leading controller cannot give a copy durable connections: finish the upgrade")
+	} else if b.label(unpreparedLabel) != "" {
 		err = b.prepare(ctx, labels, left)
 	}
 	if key == "" && (err != nil || r.Context().Err() != nil) { // Nobody can come back for it.
@@ -184,6 +190,7 @@ func (t tenant) launch(ctx context.Context, template string, from origin, req *v
 	return t.stet.RunWith(ctx, &v1.RunRequest{RequestId: req.RequestId, Spec: &v1.Spec{
 		Name: req.NewName, Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Env: req.Env, Labels: req.Labels,
 		MemoryBytes: req.MemoryBytes, Cpus: req.GetCpus(), Outbound: req.Outbound, Inject: req.Inject, Lifetime: req.Lifetime, SuspendAtExpiry: req.GetSuspendAtExpiry(),
+		DurableConnections: req.DurableConnections,
 	}})
 }
 

@@ -40,6 +40,9 @@ const (
 	nameLabel, sourceLabel = ownLabels + "name", address.SourceLabel
 )
 
+// durableKey is the key of the metadata by which a tenant asks for durable connections. E2B's packages have no option for that.
+const durableKey = "stet.durable-connections"
+
 func flag(set bool) string { return map[bool]string{true: "yes"}[set] }
 
 const (

@@ -133,6 +133,9 @@ func specOfFork(a spec.Actor, req *v1.ForkRequest) (_ spec.Actor, err error) {
 	if req.SuspendAtExpiry != nil {
 		a.SuspendAtExpiry = *req.SuspendAtExpiry
 	}
+	if req.DurableConnections {
+		a.DurableConnections, a.DurableReplies = true, true
+	}
 	if req.Cpus != nil {
 		a.CPUs = *req.Cpus
 	}

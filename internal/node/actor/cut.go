@@ -109,7 +109,7 @@ func (k *checkpoint) mark(ctx context.Context, limit time.Duration) (err error) 
 	in, c := k.saver, k.cut
 	c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
 	c.sequence = leastSequence()
-	c.commands.Mark(k.last != nil)
+	c.commands.Mark(c.moment, k.last != nil)
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

@@ -75,9 +75,13 @@ func (h *watermark) await(ctx context.Context, m Moment) (Moment, error) {
 			return m, context.Cause(ctx)
 		}
 	}
+	return h.reached(), nil
+}
+
+func (h *watermark) reached() Moment {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.saved, nil
+	return h.saved
 }
 
 // Save returns nil once a committed generation holds the moment m, taking a checkpoint unless

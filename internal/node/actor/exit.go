@@ -83,7 +83,7 @@ func (in *Instance) commitFiles(ctx context.Context, opts snapshot.CommitOptions
 	}
 	writer, at := in.writer.Load(), time.Now()
 	changes := []page.Change{files, cut.Unlinked(), in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
-	in.commands.Mark(false) // The repetitions of calls are answered from their logs.
+	in.commands.Mark(lastMoment, false) // The repetitions of calls are answered from their logs.
 	defer in.commands.Settle(false)
 	changes = append(changes, in.commands.Changes()...)
 	defer func() { in.resave(err, changes, nil) }()

@@ -14,7 +14,7 @@ var ErrUnprotected = errors.New("the actor cannot be cut at once")
 // Cheap reports whether [saver.Protect] is likely to take only milliseconds. An actor that keeps using that is not cheap for long.
 func (in *saver) Cheap() bool { return in.joined.Load() && in.client().Cheap() }
 
-// Urge has a cut begin soon after the call, if the actor is cheap, and reports that. It does not wait.
+// Urge has a cut begin soon after the call, unless the actor has had its share of those, and reports that. It does not wait.
 func (in *saver) Urge() bool { return in.joined.Load() && in.client().Urge() }
 
 // Protect returns nil once the follower or the store has a cut that holds the moment m, and takes one unless one under way does.
@@ -39,6 +39,9 @@ func (in *saver) Protect(ctx context.Context, m Moment) error {
 	}
 }
 
+// Protected returns the moment before which the follower or the store has all.
+func (in *saver) Protected() Moment { return in.protected.reached() }
+
 // AwaitProtected is [saver.AwaitSaved] for cuts that the follower or the store has.
 func (in *saver) AwaitProtected(ctx context.Context, m Moment) (Moment, error) {
 	return in.protected.await(ctx, m)
@@ -46,10 +49,7 @@ func (in *saver) AwaitProtected(ctx context.Context, m Moment) (Moment, error) {
 
 // urgeFor reports whether a cheap cut that holds m is under way or about to be.
 func (in *saver) urgeFor(m Moment) bool {
-	if in.Now() > m && in.Cheap() {
-		return true
-	}
-	return in.Urge()
+	return in.Cheap() && (in.Now() > m || in.Urge())
 }
 
 // noteSetback ends the calls of Protect that are waiting.

@@ -147,6 +147,7 @@ type Command struct {
 	writes    []written     // oldest first
 	forgotten sieve         // the repeated writes that have left those
 	tail      []byte        // the end of the input that has been given by its place
+	cuts      []cutEnd      // oldest first
 	changed   chan struct{} // closed and replaced at each change
 	// unreachable says that no reader can come yet.
 	unreachable bool

@@ -28,7 +28,7 @@ func TestARemovalAfterTheLastCutStandsOnlyIfThatIsCalledOff(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, end := endedCommand(t)
 			defer end()
-			c.set.Mark(true)
+			c.set.Mark(1, true)
 			removed := make(chan error, 1)
 			go func() { removed <- c.set.Remove(c) }()
 			synctest.Wait()

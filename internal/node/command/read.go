@@ -63,11 +63,11 @@ type taking struct {
 // the command writes the same again, the reader notices nothing. Otherwise it gets
 // a gap, and then all that the command has written since it was restored.
 func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Event) error) (exit int, err error) {
-	return c.ReadSaved(ctx, role, from, func(context.Context) error { return nil }, emit)
+	return c.ReadThrough(ctx, role, from, Saving(func(context.Context) error { return nil }), emit)
 }
 
-// ReadSaved is Read, and shows nothing before a later call of save has returned. One call serves all that has gathered.
-func (c *Command) ReadSaved(ctx context.Context, role Role, from Cursor, save func(context.Context) error, emit func(Event) error) (exit int, err error) {
+// ReadThrough is Read, and shows only what a gate has let pass.
+func (c *Command) ReadThrough(ctx context.Context, role Role, from Cursor, gate Gate, emit func(Event) error) (exit int, err error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	c.countReader(role, 1)
@@ -81,13 +81,16 @@ func (c *Command) ReadSaved(ctx context.Context, role Role, from Cursor, save fu
 	}
 	var savedEnd int64
 	var savedCode *int
-	saveAll := func() error {
-		savedEnd, savedCode = c.progress()
-		return save(ctx)
+	await := func(offset int64) (err error) {
+		savedEnd, savedCode, err = gate(ctx, c, offset)
+		return err
 	}
 	take := func(record outlog.Record) error {
 		if record.Stream != outlog.System && record.Offset >= savedEnd {
-			if err := errors.Join(r.flush(), saveAll()); err != nil {
+			if err := r.flush(); err != nil {
+				return err
+			}
+			if err := await(record.Offset); err != nil {
 				return err
 			}
 		}
@@ -111,7 +114,7 @@ func (c *Command) ReadSaved(ctx context.Context, role Role, from Cursor, save fu
 		case r.ahead() && (code != nil || c.TTY): // A terminal's output follows input, which is undone too.
 			err = r.rewind()
 		case code != nil && savedCode == nil:
-			err = saveAll()
+			err = await(end)
 		case code != nil:
 			c.deliver(r)
 			return *code, nil

@@ -18,8 +18,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -82,6 +84,7 @@ type Set struct {
 	// patience is how long a restored command may be silent while it has yet to write again what a reader has had.
 	patience          time.Duration
 	serving, starting sync.Mutex
+	holds             holds
 
 	mu       sync.Mutex // guards the rest
 	commands map[string]*Command
@@ -95,7 +98,7 @@ type Set struct {
 
 // NewSet returns an empty set, which works until ctx ends.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, commands: map[string]*Command{}}
+	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, holds: holds{urges: rate.NewLimiter(rate.Every(urgeEvery), urgeBurst)}, commands: map[string]*Command{}}
 }
 
 // Saved is a generation.
@@ -151,6 +154,8 @@ func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
 	}
 	if saved == nil {
 		c.settleInput()
+	} else {
+		c.noteCutLocked(0)
 	}
 	s.add(c)
 	return nil
@@ -484,8 +489,8 @@ func (c *Command) removeFiles() error {
 	return errors.Join(c.journal.Remove(), os.RemoveAll(c.set.receiptPath(c.name(), inputReceipt)), os.RemoveAll(c.set.receiptPath(c.name(), outputReceipt)))
 }
 
-// Mark opens a cut, while the actor is stopped. If it is the actor's last here, readers get nothing more.
-func (s *Set) Mark(last bool) {
+// Mark opens the cut that begins a moment, while the actor is stopped. If it is the actor's last here, readers get nothing more.
+func (s *Set) Mark(moment save.Moment, last bool) {
 	s.Settle(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -499,6 +504,7 @@ func (s *Set) Mark(last bool) {
 			c.noteLocked()
 		}
 		s.marks[c] = c.journal.Mark()
+		c.noteCutLocked(moment)
 		c.mu.Unlock()
 	}
 }

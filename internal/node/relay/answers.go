@@ -42,11 +42,11 @@ func (s *Set) holdAnswer(c *conn) {
 	}
 }
 
-// recordLocked returns its record with the present Answered. Set.mu must be held.
+// recordLocked returns its record with the present Answered and Multiplexed. Set.mu must be held.
 func (c *conn) recordLocked() record {
 	r := c.record
 	if r.Role == outbound {
-		r.Answered = new(c.answered.Load())
+		r.Answered, r.Multiplexed = new(c.answered.Load()), c.multiplexed.Load()
 	}
 	return r
 }

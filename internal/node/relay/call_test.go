@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/save"
 )
 
 type heardActor struct{ Actor }
+
+func (heardActor) Protector() save.Protector { return nil }
 
 func (heardActor) Heard() bool    { return true }
 func (heardActor) Tenant() string { return "" }

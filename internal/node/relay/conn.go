@@ -58,6 +58,8 @@ type record struct {
 	// Answered is how much of an outbound stream the far end had when it last spoke, or less. It is below zero
 	// if a direct connection had unsent bytes at its first move, and nil if an earlier release has made the record.
 	Answered *int64 `cbor:",omitzero"`
+	// Multiplexed says that the actor has offered HTTP/2 on an outbound stream.
+	Multiplexed bool `cbor:",omitempty"`
 	// Base is where the actor's socket began in the stream. It is nil if an earlier release has made that.
 	Base *offsets `cbor:",omitzero"`
 	// Vouched is set until the verdict after a failover. It is how far the instance that was last heard had written at its cut.
@@ -99,9 +101,10 @@ type conn struct {
 	socket *socket
 	// end is the socket, behind whatever must be asked before its bytes may pass.
 	end tunnel.End
-	// held and covered are among those, unless they are nil. Only a connection that is covered can outlive a failover.
+	// held, covered and guard are among those, unless they are nil. Only a connection that is covered can outlive a failover.
 	held    *durable
 	covered *tunnel.Covered
+	guard   *guarded
 	// atActor has the local and remote address of the actor's socket.
 	atActor [2]netip.AddrPort
 	// closing is when a cut first found that closed, with bytes on their way. Only cuts use it.
@@ -131,6 +134,8 @@ type conn struct {
 	// answered is the present value of Answered, and answering says that the holder is about to be told it.
 	answered  atomic.Int64
 	answering atomic.Bool
+	// multiplexed is the present value of Multiplexed.
+	multiplexed atomic.Bool
 	// doomed says that its verdict lets no more output leave.
 	doomed atomic.Bool
 	// waiting says that it has no session.
@@ -187,6 +192,7 @@ func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn,
 	}
 	c := &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}
 	c.answered.Store(*cmp.Or(r.Answered, new(int64(r.Kept+taken))))
+	c.multiplexed.Store(r.Multiplexed)
 	return c, nil
 }
 

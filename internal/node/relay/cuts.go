@@ -178,7 +178,7 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	case p.Unread > 0 && k.set.once(c): // Even after a reset the program could read those.
 		return nil
 	}
-	if c.durable || p.Ended && k.set.savesLastBytes(c) {
+	if c.durable || p.Ended && k.set.savesLastBytes(c) || c.mayHold(written) {
 		var err error
 		switch saved.Output, err = k.output(c.socket, written, p.Unsent); {
 		case errors.Is(err, ErrLater):
@@ -203,6 +203,12 @@ func (k *cut) save(c *conn, p sockets.Position) *sockets.Relayed {
 	defer k.set.mu.Unlock()
 	c.noteLocked(note)
 	return saved
+}
+
+// mayHold reports whether the bytes before written that have yet to leave may be waiting for a cut. That cut must then save them.
+func (c *conn) mayHold(written uint64) bool {
+	kept, _ := c.socket.Offsets()
+	return c.guard != nil && written-kept <= wholeRequest+tunnel.Window
 }
 
 // noteLocked keeps the first and the latest of a long run of cuts without a commit. Of a hot actor's, one of the latest is committed.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -38,6 +39,8 @@ type Config struct {
 	// Receipt, unless nil, returns the key of the receipt for an instance's closed sockets, or "" if there can be none. PutReceipt stores it.
 	Receipt    func(id string, epoch uint64) string
 	PutReceipt func(ctx context.Context, key string, r heads.Receipt) error
+	// Held, unless nil, hears how long some bytes have waited for a cut of their own, and what has come of that.
+	Held func(outcome string, delay time.Duration)
 	// Changed is called when Forwarded would return something else.
 	Changed func()
 }

@@ -23,7 +23,12 @@ type outline struct {
 	added int
 }
 
-const recordHeader, frameHeader = 5, 9
+const recordHeader, frameHeader, addedInTLS13 = 5, 9, 17
+
+// offersHTTP2 reports whether a client's first bytes do. A chance match of the protocol's name in a ClientHello only costs a wait.
+func offersHTTP2(first []byte) bool {
+	return bytes.HasPrefix(first, []byte("PRI * HTTP/2")) || bytes.Contains(first, []byte("\x02h2"))
+}
 
 // handshake is the type of a record.
 const handshake = "\x16"
@@ -95,7 +100,7 @@ func (o *outline) parse() (size int, _ part) {
 // guess goes by the size of a record.
 func (o *outline) guess(size int) part {
 	const (
-		updateFrame, addedInTLS13 = frameHeader + 4, 17
+		updateFrame = frameHeader + 4
 		// mixed is enough for a ping beside four updates, and most for all the updates that a server sends at once.
 		mixed, most = 96, 4 << 10
 	)

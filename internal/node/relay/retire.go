@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -72,9 +71,8 @@ func (f *farSocket) Deliver(ctx context.Context, p []byte) error {
 	if err := f.sites.check(from, p); err != nil {
 		return fmt.Errorf("%w: %w", errOtherSite, err)
 	}
-	if from < longestHello { // A chance match of the protocol's name in a ClientHello only costs a wait.
-		first := p[:min(uint64(len(p)), longestHello-from)]
-		f.multiplexed = f.multiplexed || bytes.HasPrefix(first, []byte("PRI * HTTP/2")) || bytes.Contains(first, []byte("\x02h2"))
+	if from < longestHello {
+		f.multiplexed = f.multiplexed || offersHTTP2(p[:min(uint64(len(p)), longestHello-from)])
 		f.output.fromClient = true
 	}
 	if !f.multiplexed && len(p) >= leastRequest {

@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/save"
 )
 
 // ErrLater means that a stream cannot be carried on here at present.
@@ -43,6 +44,8 @@ type Actor interface {
 	AwaitSaved(ctx context.Context, saved *uint64) error
 	// Strand is that of package actor.
 	Strand(remote netip.AddrPort)
+	// Protector returns nil if the actor is cut only as its user has asked.
+	Protector() save.Protector
 }
 
 // A Set is the relayed connections of one instance. Goroutines may share it.
@@ -62,6 +65,7 @@ type Set struct {
 	past               past
 	adopting           singleflight.Group
 	following          sync.Once
+	budgets            holdBudgets
 	// asking says that a commit is being taken for an anchor.
 	asking atomic.Bool
 	// unsaved, unless nil, names a durable connection that the last cut has had to leave out.
@@ -94,7 +98,7 @@ type Set struct {
 type Hold int
 
 const (
-	// HoldNone lets all pass at once.
+	// HoldNone promises that of none. Those for egress nodes may still wait for a short time, as [guarded] says.
 	HoldNone Hold = iota
 	// HoldReplies holds those for gateways.
 	HoldReplies
@@ -149,6 +153,8 @@ func (s *Set) arrive(e sockets.End) {
 	}
 	if s.addLocked(c); c.held != nil { // The generation that has brought those is committed before any can pass.
 		c.held.saved.available = min(c.socket.received(), *cmp.Or(r.Vouched, new(uint64(math.MaxUint64))))
+	} else if c.guard != nil {
+		c.guard.released = c.socket.received()
 	}
 }
 
@@ -179,6 +185,11 @@ func (s *Set) addLocked(c *conn) {
 		c.mayReturn = func(ctx context.Context, hungUp bool) bool {
 			return !s.actor.Heard() || c.Egress && s.node.egress.has(c.Forwarder) || !c.Egress && s.node.gatewayMayReturn(ctx, c, hungUp)
 		}
+	}
+	if p := s.actor.Protector(); p != nil && c.Egress && s.hold != HoldAll {
+		c.guard = &guarded{gated: g, actor: p, budgets: &s.budgets, far: s.budgets.of(c.Remote), multiplexed: &c.multiplexed, held: s.node.config.Held}
+		c.guard.release(holdView{now: time.Now(), written: c.joined.Output, input: c.joined.Input})
+		c.end = c.guard
 	}
 	c.covered = tunnel.NewCovered(c.end, mode, s.askForCommit)
 	c.end = c.covered

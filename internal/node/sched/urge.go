@@ -5,8 +5,8 @@ import "time"
 // This file lets a cut come ahead of its time, because the outside is about to hear what the actor has done since the last.
 
 const (
-	// An actor is not cheap if its cuts take over cheapEffort.
-	cheapEffort = 100 * time.Millisecond
+	// An actor is not cheap if its cuts take over cheapEffort, or send over cheapSize bytes.
+	cheapEffort, cheapSize = 250 * time.Millisecond, 16 << 20
 	// Urgent cuts take one part in urgentShare of an actor's time, of which it saves up urgentSaved.
 	urgentShare, urgentSaved = 10, 3 * time.Second
 )
@@ -21,13 +21,17 @@ type urgency struct {
 
 // Cheap reports whether a cut that began now would soon be off the worker, at little cost to the actor and its neighbours.
 func (a *Actor) Cheap(now time.Time) bool {
-	hasWay := a.streams() && !a.Lags(now) || !a.followed && !a.costly && !a.first && a.funded()
-	return hasWay && a.Sooner && a.size <= small && a.effort <= cheapEffort && !a.backoff.waits() && !now.Before(a.paidUntil)
+	return a.mayUrge(now) && a.size <= cheapSize && a.effort <= cheapEffort
 }
 
-// Urge makes the actor's next cut due now, if it is [Actor.Cheap], and reports that. The cut goes to the follower, if there is one.
+func (a *Actor) mayUrge(now time.Time) bool {
+	hasWay := a.streams() && !a.Lags(now) || !a.followed && !a.costly && !a.first && a.funded()
+	return hasWay && a.Sooner && !a.backoff.waits() && !now.Before(a.paidUntil)
+}
+
+// Urge makes the actor's next cut due now, if it has a way off the worker and has not had its share, and reports that. The cut goes to the follower, if there is one.
 func (p *Plan) Urge(now time.Time, a *Actor) bool {
-	a.urged = a.urged || a.Cheap(now)
+	a.urged = a.urged || a.mayUrge(now)
 	return a.urged
 }
 

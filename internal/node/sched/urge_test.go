@@ -47,9 +47,9 @@ func TestAnUrgedCutBeginsAtOnceUntilTheActorHasHadItsShare(t *testing.T) {
 	}
 }
 
-func TestOnlyACheapActorIsUrged(t *testing.T) {
+func TestAnActorIsUrgedOnlyIfItsCutCanLeaveAndIsCheapOnlyIfThatIsQuick(t *testing.T) {
 	for name, spoil := range map[string]func(*Plan, *Actor){
-		"large":            func(_ *Plan, a *Actor) { a.size = small + 1 },
+		"large":            func(_ *Plan, a *Actor) { a.size = cheapSize + 1 },
 		"slow":             func(_ *Plan, a *Actor) { a.effort = 2 * cheapEffort },
 		"failing":          func(p *Plan, a *Actor) { p.End(epoch, a, Outcome{Failed: true}) },
 		"with an interval": func(_ *Plan, a *Actor) { a.Sooner = false },
@@ -61,8 +61,9 @@ func TestOnlyACheapActorIsUrged(t *testing.T) {
 		if !a.Cheap(epoch) {
 			t.Fatal("a small actor with a follower is not cheap")
 		}
-		if spoil(p, a); p.Urge(epoch, a) {
-			t.Errorf("%s: it is urged", name)
+		spoil(p, a)
+		if cheap, urged := a.Cheap(epoch), p.Urge(epoch, a); cheap || urged != (name == "large" || name == "slow") {
+			t.Errorf("%s: cheap %v, urged %v", name, cheap, urged)
 		}
 	}
 }

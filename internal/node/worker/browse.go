@@ -33,6 +33,7 @@ func (w commandService) browse(ctx context.Context, id string) (_ *running, end 
 		return nil, nil, rpc.Errorf(connect.CodeUnavailable, "open its saved files on %s: %s", w.Name, text(err.Error()))
 	}
 	r := newRunning(w.ctx, in)
+	r.browsed = true
 	r.tenure.Store(w.currentTenure())
 	return r, func() {
 		go func() { // The caller has its answer already.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/obstacle"
+	"github.com/stet-run/stet/internal/host/fileop"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
 )
@@ -120,11 +122,25 @@ func (w commandService) checkTimely(actor string, header http.Header) error {
 }
 
 // read is [command.Command.Read] for a cursor that a caller has brought.
-func (r *running) read(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, emit func(command.Event) error) (int, error) {
+func (r *running) read(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, gate command.Gate, emit func(command.Event) error) (int, error) {
 	if r.rolledBack(from.Epoch()) {
 		from = from.Branched()
 	}
-	return c.ReadSaved(ctx, role, from, r.release, emit)
+	return c.ReadThrough(ctx, role, from, gate, emit)
+}
+
+// gate returns what a reader's output waits for, and what its exit code then waits for.
+func (r *running) gate(ctx context.Context, c *command.Command, durable bool) (_ command.Gate, beforeExit func() error) {
+	hold, beforeExit := &command.Hold{Actor: r.Protector(), Heard: r.live}, func() error { return nil }
+	if durable && !r.held { // Otherwise the read waits.
+		beforeExit = sync.OnceValue(func() error { return r.secure(ctx, true) })
+		hold.Save = sync.OnceFunc(func() { go beforeExit() }) //nolint:errcheck // The next call has the error.
+	}
+	// A terminal's reader waits for each echo, and outlives a gap. A file call writes the same again.
+	if isFileCall := len(c.Args) > 0 && c.Args[0] == fileop.Path; r.held || hold.Actor == nil || c.TTY || isFileCall {
+		return command.Saving(r.release), beforeExit
+	}
+	return hold.Gate, beforeExit
 }
 
 // isMeant reports whether c is the command that began at that time, if the caller gives one. A restore can bring back an earlier one with the same ID.
@@ -302,7 +318,8 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: attached}, Cursor: from.String()}); err != nil {
 		return err
 	}
-	code, err := r.read(ctx, c, role, from, func(e command.Event) error {
+	gate, beforeExit := r.gate(ctx, c, durable)
+	code, err := r.read(ctx, c, role, from, gate, func(e command.Event) error {
 		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
 		if e.Gap != "" {
 			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}
@@ -315,10 +332,8 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, role co
 	if err != nil {
 		return r.commandError(err)
 	}
-	if durable && !r.held { // Otherwise the read has waited.
-		if err := r.secure(ctx, true); err != nil {
-			return err
-		}
+	if err := beforeExit(); err != nil {
+		return err
 	}
 	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
 }

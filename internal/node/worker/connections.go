@@ -9,11 +9,13 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A cutter is an [Instance] whose cuts stop real processes.
 type cutter interface {
+	save.Protector
 	AwaitPause(context.Context)
 	AwaitSaved(context.Context, actor.Moment) (actor.Moment, error)
 	Called()
@@ -38,6 +40,14 @@ func (r *running) Strand(remote netip.AddrPort) {
 	if in, ok := r.Instance.(cutter); ok {
 		in.Strand(remote)
 	}
+}
+
+// Protector implements relay.Actor.
+func (r *running) Protector() save.Protector {
+	if in, ok := r.Instance.(cutter); ok && r.Spec().Sooner && !r.browsed {
+		return in
+	}
+	return nil
 }
 
 // AwaitSaved implements relay.Actor.

@@ -42,6 +42,9 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	a := &attachment{stream: stream, confirms: start.GetConfirms(), durable: start.GetDurable() && !start.GetSavedFiles(), done: make(chan struct{})}
 	if len(start.GetArgs()) == 0 {
 		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession(), start.GetStarted())
+		if stdout, stderr := from.Offsets(); connect.CodeOf(err) == connect.CodeNotFound && len(start.GetAgain()) > 0 && stdout+stderr == 0 && from.Epoch() != 0 {
+			a.running, a.command, err = w.startAgain(start, from.Epoch())
+		}
 	} else if err = w.checkTimely(start.Name, stream.RequestHeader()); err == nil {
 		r := w.find(start.Name)
 		if start.SavedFiles {
@@ -51,10 +54,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 			}
 			defer end()
 		}
-		a.running, a.command, err = r.startCommand(&v1.StartCommandRequest{
-			Name: start.Name, Id: start.Session, Args: start.Args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
-			RequestId: start.RequestId, Ephemeral: start.Ephemeral,
-		}, false, 0)
+		a.running, a.command, err = r.startCommand(startOf(start, start.Args), false, 0)
 	}
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if start.Cursor == "" && (!start.Ephemeral || len(start.Args) == 0) {
 		from = a.command.Unsent(cmp.Or(start.RequestId, stream.RequestHeader().Get(wire.Call)))
 	}
-	if a.confirms {
+	if from = a.command.Dated(from); a.confirms {
 		a.command.Confirm(from)
 		from = from.Confirming()
 	}
@@ -88,6 +88,24 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 		return err
 	}
 	return a.serve(ctx, from)
+}
+
+func startOf(start *v1.ExecStart, args []string) *v1.StartCommandRequest {
+	return &v1.StartCommandRequest{
+		Name: start.Name, Id: start.Session, Args: args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
+		RequestId: start.RequestId, Ephemeral: start.Ephemeral,
+	}
+}
+
+// startAgain starts a command that its caller has had in the epoch seen, if a failover has undone it.
+func (w commandService) startAgain(start *v1.ExecStart, seen uint64) (*running, *command.Command, error) {
+	req := startOf(start, start.Again)
+	req.Started = start.Started
+	r, c, err := w.find(start.Name).startCommand(req, false, seen)
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeAlreadyExists {
+		err = errNoSession(start.Session)
+	}
+	return r, c, err
 }
 
 // An attachment joins one Exec stream to a command.
@@ -121,16 +139,15 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	go a.receive(copying, input)
 	var wg sync.WaitGroup
 	wg.Go(func() { a.copyInput(copying, input) })
-	code, err := a.running.read(copying, a.command, command.Owner, from, a.sendOutput)
+	gate, beforeExit := a.running.gate(ctx, a.command, a.durable)
+	code, err := a.running.read(copying, a.command, command.Owner, from, gate, a.sendOutput)
 	stop()
 	wg.Wait() // All input that was written is acknowledged before the last message.
 
-	if err == nil && a.durable && !a.running.held { // Otherwise the read has waited.
-		if err := a.running.secure(ctx, true); err != nil {
+	if err == nil {
+		if err := beforeExit(); err != nil {
 			return err
 		}
-	}
-	if err == nil {
 		if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_ExitCode{ExitCode: int32(code)}}); err != nil {
 			return err
 		}

@@ -49,6 +49,7 @@ func (w *worker) openRelay() (err error) {
 		defer cancel()
 		return w.repo.Heads.PutReceipt(ctx, key, r)
 	}
+	config.Held = func(outcome string, delay time.Duration) { w.holds.WithLabelValues(outcome).Observe(delay.Seconds()) }
 	w.relay, err = relay.Open(config)
 	return err
 }

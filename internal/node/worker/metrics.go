@@ -55,6 +55,12 @@ func newPauses() prometheus.Histogram {
 	})
 }
 
+func newHolds() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "stet_worker_send_hold_seconds", Help: "Waits of actors' sends for a cut of their own.", Buckets: []float64{.01, .025, .05, .1, .25},
+	}, []string{"outcome"})
+}
+
 func (w statusService) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
 	report(stalledMetric, w.health.Load().stalled.Seconds())
@@ -100,7 +106,7 @@ func (w statusService) readMetrics(report monitor.Report) {
 
 // monitor adds to mux all that tells how the worker and its actors are doing.
 func (w statusService) monitor(mux *http.ServeMux) {
-	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
+	monitor.Register(mux, w.pauses, w.holds, monitor.Reading(w.readMetrics))
 	monitor.RegisterHealth(mux, func() error {
 		switch {
 		case !w.currentTenure().live():

@@ -25,6 +25,8 @@ var errGone = rpc.Errorf(connect.CodeUnavailable, "the actor does not run on thi
 type running struct {
 	Instance
 	epoch uint64
+	// browsed says that it is a throwaway copy of an actor's files, which is never cut.
+	browsed bool
 	// ctx ends once the instance runs no more, which may be before it is taken apart.
 	ctx context.Context
 	end context.CancelFunc

@@ -31,7 +31,7 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 	defer r.use()()
 	t := &tails{places: &w.tails, owner: r.owner()}
 	defer t.free()
-	code, err := c.ReadSaved(ctx, command.Onlooker, command.Cursor{}, r.release, t.add)
+	code, err := c.ReadThrough(ctx, command.Onlooker, command.Cursor{}, command.Saving(r.release), t.add)
 	if errors.Is(err, errTailsTaken) {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}

@@ -136,6 +136,7 @@ type worker struct {
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	pauses           prometheus.Histogram
+	holds            *prometheus.HistogramVec
 	inherited        *inheritance
 	// recovering ends once the last worker's actors have been found, or have had a restart's time for that.
 	recovering context.Context
@@ -234,7 +235,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store).WithKeys(config.keys),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
-		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
+		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), holds: newHolds(), inherited: newInheritance(host.Note()),
 		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers}, savedReaders: fair.Places{Total: maxSavedReaders},
 		tails: fair.Places{Total: tailPlaces}, inputs: fair.Places{Total: waitingInput},
 	}

@@ -166,6 +166,7 @@ type Actor struct {
 	CheckpointAgeMS           int64  `json:"checkpoint_age_ms"`
 	FollowerAgeMS             *int64 `json:"follower_age_ms"`
 	LastError                 string `json:"last_error"`
+	DurableConnections        bool   `json:"durable_connections"`
 	URLs                      map[int]string
 	ExitCode                  *int `json:"exit_code"`
 	Unsent                    bool
