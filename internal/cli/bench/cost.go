@@ -30,10 +30,11 @@ func (t *trial) cost(ctx context.Context, g Group) error {
 	if err != nil {
 		return err
 	}
-	t.addCost(empty, full)
-	if err := t.watchPauses(ctx, t.Cost); err != nil {
+	cuts, err := t.watchPauses(ctx, t.Cost)
+	if err != nil {
 		return err
 	}
+	t.addCost(empty, full, float64(cuts)/t.Cost.Seconds())
 	if len(g.Members) == 1 && g.Members[0].Load.SleepMs == 0 {
 		t.Progress.Step("%s: slowdown", g.Name)
 		if err := t.raceTwin(ctx, t.agents[0], 2*t.Cost); err != nil {
@@ -48,8 +49,8 @@ func (t *trial) cost(ctx context.Context, g Group) error {
 
 // A usage is what a cluster does each second.
 type usage struct {
-	cores         map[string]float64 // by role
-	cuts, commits float64
+	cores   map[string]float64 // by role
+	commits float64
 }
 
 // usage leaves the cluster alone for a period, since every call would count.
@@ -77,13 +78,13 @@ func (t *trial) usage(ctx context.Context, period time.Duration) (u usage, _ err
 	}
 	after, err := t.actors(ctx)
 	for name, a := range after {
-		u.cuts += float64(a.GetUsage().GetCheckpoints()-before[name].GetUsage().GetCheckpoints()) / seconds
 		u.commits += float64(a.GetGeneration()-before[name].GetGeneration()) / seconds
 	}
 	return u, err
 }
 
-func (t *trial) addCost(empty, full usage) {
+// addCost takes the cuts a second.
+func (t *trial) addCost(empty, full usage, cuts float64) {
 	agents, pace := float64(len(t.agents)), anyPace
 	if len(t.agents) == 1 {
 		pace = t.agents[0].Pace
@@ -99,28 +100,30 @@ func (t *trial) addCost(empty, full usage) {
 	}
 	t.add(pace, "millicores for an agent: all roles", 1000*all/agents)
 	t.add(pace, "millicores of an empty cluster", 1000*idle)
-	t.add(pace, "checkpoints a second", full.cuts)
+	t.add(pace, "cuts a second", cuts)
 	t.add(pace, "commits a second", full.commits)
-	if full.cuts > 0 {
-		t.add(pace, "processor time for a checkpoint (ms)", 1000*all/full.cuts)
+	if cuts > 0 {
+		t.add(pace, "processor time for each cut (ms)", 1000*all/cuts)
 	}
 }
 
-// watchPauses notes the pauses that workers report during a period.
-func (t *trial) watchPauses(ctx context.Context, period time.Duration) error {
-	seen := map[string]uint64{}
-	return beside(ctx, func(ctx context.Context) error {
+// watchPauses notes the pauses that workers report during a period, and counts them. No two last the same nanoseconds.
+func (t *trial) watchPauses(ctx context.Context, period time.Duration) (count int, err error) {
+	seen := map[string]time.Duration{}
+	err = beside(ctx, func(ctx context.Context) error {
 		actors, err := t.actors(ctx)
 		if err != nil {
 			return err
 		}
 		for _, a := range t.agents {
-			now := actors[a.Name].GetUsage()
-			if last, ok := seen[a.Name]; ok && last != now.GetCheckpoints() {
-				t.add(anyPace, "pause, by the worker (ms)", now.GetLastPause().AsDuration().Seconds()*1000)
+			pause := actors[a.Name].GetUsage().GetLastPause().AsDuration()
+			if last, ok := seen[a.Name]; ok && last != pause {
+				t.add(anyPace, "pause, by the worker (ms)", pause.Seconds()*1000)
+				count++
 			}
-			seen[a.Name] = now.GetCheckpoints()
+			seen[a.Name] = pause
 		}
 		return timers.Sleep(ctx, 250*time.Millisecond)
 	}, func(ctx context.Context) error { return timers.Sleep(ctx, period) })
+	return count, err
 }
