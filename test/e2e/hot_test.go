@@ -43,13 +43,14 @@ func startHotIn(t *testing.T, c *localtest.Cluster) hotAgent {
 	defer cancel()
 	a, err := bench.StartAgent(ctx, c.Client(), "hot", "worker-1", 0, bench.Member{Language: l, Load: workloads.Load{MemoryMiB: 32, FilesMiB: 32, RateMiB: 48, SleepMs: 5}})
 	must(t, err)
+	c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > 0 })
 	return hotAgent{a, t, c}
 }
 
 // ahead returns a turn that the follower has and the store has not, and the actor as it then was.
 func (a hotAgent) ahead() (uint64, localtest.Actor) {
 	a.t.Helper()
-	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.Generation > 0 && now.FollowerAgeMS != nil })
+	a.c.Await(a.Name, func(now localtest.Actor) bool { return now.FollowerAgeMS != nil })
 	return turnOf(a.t, a.Agent), awaitFollower(a.c, a.Name)
 }
 
