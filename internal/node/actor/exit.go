@@ -24,6 +24,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	if err := in.checkKills(); err != nil {
 		return err
 	}
+	in.commands.LiftHolds()
 	if err := in.awaitReceipts(ctx, 0); err != nil {
 		return err
 	}

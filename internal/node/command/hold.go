@@ -57,7 +57,19 @@ type holds struct {
 	urges *rate.Limiter
 	// stuck, unless nil, is the moment before which all were protected when a hold ran out of patience.
 	stuck atomic.Pointer[save.Moment]
+	// lifted ends once nothing is held any more.
+	lifted context.Context
+	lift   context.CancelFunc
 }
+
+func newHolds() *holds {
+	h := &holds{urges: rate.NewLimiter(rate.Every(urgeEvery), urgeBurst)}
+	h.lifted, h.lift = context.WithCancel(context.Background())
+	return h
+}
+
+// LiftHolds lets all output pass, as the actor exits. No later instance would show what is held.
+func (s *Set) LiftHolds() { s.holds.lift() }
 
 // A Hold is one reader's wait for cuts. It promises nothing.
 type Hold struct {
@@ -102,14 +114,15 @@ func (h *Hold) Gate(ctx context.Context, c *Command, offset int64) (int64, *int,
 	defer waits.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	shared, began, urged := &c.set.holds, time.Now(), false
+	shared, began, urged := c.set.holds, time.Now(), false
 	var advanced chan struct{}
+	lifted := shared.lifted.Done()
 	ticker := time.NewTicker(step)
 	defer ticker.Stop()
 	for {
 		protected := h.Actor.Protected()
 		v, waited := h.view(c, protected), time.Since(began)
-		passes := v.end-offset >= maxHeld || v.exit != nil && (h.Save == nil || offset >= v.end)
+		passes := lifted == nil || v.end-offset >= maxHeld || v.exit != nil && (h.Save == nil || offset >= v.end)
 		if waited >= holdPatience {
 			shared.stuck.Store(&protected)
 		}
@@ -146,6 +159,8 @@ func (h *Hold) Gate(ctx context.Context, c *Command, offset int64) (int64, *int,
 		select {
 		case <-advanced:
 			advanced = nil
+		case <-lifted:
+			lifted = nil
 		case <-v.changed:
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -114,6 +114,15 @@ func TestAReaderGetsExactlyWhatACutOffTheWorkerHolds(t *testing.T) {
 	})
 }
 
+func TestAnActorsExitShowsWhatIsHeld(t *testing.T) {
+	onStage(t, false, func(t *testing.T, s *stage) {
+		s.say(write{data: "bye"})
+		s.want(t, 0, "", 0)
+		s.command.set.LiftHolds()
+		s.want(t, 0, "bye", 0)
+	})
+}
+
 func TestACommandThatKeepsWritingIsCutOnceASecond(t *testing.T) {
 	onStage(t, false, func(t *testing.T, s *stage) {
 		for cuts, began := int32(0), time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {

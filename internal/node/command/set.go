@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/node/save"
@@ -84,7 +83,7 @@ type Set struct {
 	// patience is how long a restored command may be silent while it has yet to write again what a reader has had.
 	patience          time.Duration
 	serving, starting sync.Mutex
-	holds             holds
+	holds             *holds
 
 	mu       sync.Mutex // guards the rest
 	commands map[string]*Command
@@ -98,7 +97,7 @@ type Set struct {
 
 // NewSet returns an empty set, which works until ctx ends.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, holds: holds{urges: rate.NewLimiter(rate.Every(urgeEvery), urgeBurst)}, commands: map[string]*Command{}}
+	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, holds: newHolds(), commands: map[string]*Command{}}
 }
 
 // Saved is a generation.

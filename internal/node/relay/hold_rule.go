@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 	wholeRequest = 256 << 10
 	// A pause shows that a client has waited for more than a quick answer, or that a server has stopped sending.
 	pause = 200 * time.Millisecond
+	// A longPause of a server may be for want of credit, however little it has sent.
+	longPause = time.Second
 	// Acknowledgments wait up to ackPatience for a routine cut, and are looked at in each ackStep.
 	ackPatience, ackStep = 4 * time.Second, 100 * time.Millisecond
 	// Input is a download from downloadRate bytes a second on. The next acknowledgments then pass for downloadFor.
@@ -133,6 +136,8 @@ type holdRule struct {
 	released holdView
 	// requested is when a request was last seen, and downloading until when acknowledgments pass.
 	requested, downloading time.Time
+	// credit, unless 0, is most of the input that came before the last longPause. The client's window may be no larger.
+	credit uint64
 }
 
 // next decides on the bytes that wait. The time is for linger.
@@ -169,7 +174,10 @@ func (r *holdRule) nextForAcks(v holdView) (holdAction, time.Time) {
 	doubtful := r.first.now.Sub(r.first.heard) >= pause || r.first.now.Sub(r.requested) < pause
 	// A client that acknowledges seldom does so at half of its window.
 	nearLimit := v.input-r.grown.input >= leastCredit*3/4
-	stalled := v.now.Sub(v.heard) >= pause && (input >= leastCredit || v.input == r.first.input)
+	if v.now.Sub(v.heard) >= longPause {
+		r.credit = min(input*3/4+1, leastCredit)
+	}
+	stalled := v.now.Sub(v.heard) >= pause && (input >= cmp.Or(r.credit, leastCredit) || v.input == r.first.input)
 	if doubtful || nearLimit || stalled || v.now.Sub(r.first.now) >= ackPatience {
 		return urge, time.Time{}
 	}

@@ -45,7 +45,7 @@ type http2Reply struct {
 	silent func(time.Duration) bool
 
 	urged, unprotected int
-	starved            time.Duration
+	starved, longest   time.Duration
 }
 
 func (p *http2Reply) play() {
@@ -57,7 +57,7 @@ func (p *http2Reply) play() {
 	for at := step; at < time.Minute; at += step {
 		v.now = v.now.Add(step)
 		if room := credited + p.window - v.input; room == 0 {
-			p.starved += step
+			p.starved, p.longest = p.starved+step, max(p.longest, v.now.Sub(v.heard))
 		} else if p.silent == nil || !p.silent(at) {
 			v.input, v.heard = v.input+min(room, p.rate/100), v.now
 		}
@@ -98,6 +98,13 @@ func TestAcknowledgmentsRideOnRoutineCutsAndNeverStarveTheServer(t *testing.T) {
 		if p.play(); p.urged > row.mostUrged || p.starved > 0 || p.unprotected > 0 != row.download {
 			t.Errorf("%s: %d cuts, %d sends without one, and %v without credit", name, p.urged, p.unprotected, p.starved)
 		}
+	}
+}
+
+func TestASmallWindowWaitsForNoRoutineCut(t *testing.T) {
+	p := http2Reply{rate: 100_000, window: 16 << 10, batch: 6 << 10}
+	if p.play(); p.starved > 40*time.Second || p.longest > time.Second {
+		t.Errorf("the server has had no credit for %v of a minute, and for %v at a time", p.starved, p.longest)
 	}
 }
 
