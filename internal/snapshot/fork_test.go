@@ -86,6 +86,41 @@ func TestRelayedForksOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
 	storesNothing(t, repo)
 }
 
+func TestForksThatArePinnedTogetherOutliveTheirTemplateAndThenFreeIt(t *testing.T) {
+	t.Parallel()
+	_, repo, a := newActor(t)
+	a.write("m", 0, 10, 1)
+	a.save(t)
+	var kept []string
+	var holders []string
+	for _, count := range []int{3, heads.DirectPins, 2} { // In the head, in a new relay, and in that again.
+		ids := make([]string, count)
+		for i := range ids {
+			ids[i] = format.NewID()
+		}
+		pinned, err := repo.Heads.PinForForks(bg, "a", 0, ids)
+		must(t, err)
+		var last heads.Head
+		for _, id := range ids {
+			last, err = repo.Heads.ForkPinned(bg, pinned, id, spec.Actor{})
+			must(t, err)
+		}
+		for _, id := range ids[:count-1] {
+			discardActor(t, repo, id)
+		}
+		kept, holders = append(kept, last.ID), append(holders, last.Parent)
+	}
+	if holders[0] != "a" || !heads.IsRelay(holders[1]) || holders[2] != holders[1] {
+		t.Errorf("the pins are in %v", holders)
+	}
+	discardActor(t, repo, "a")
+	for _, id := range kept {
+		headHolds(t, repo, id, a.now)
+		discardActor(t, repo, id)
+	}
+	storesNothing(t, repo)
+}
+
 func TestAFullRelayIsFollowedByAnother(t *testing.T) {
 	t.Parallel()
 	_, repo, a := newActor(t)

@@ -41,6 +41,7 @@ type createService struct {
 	quotas         *quotaService
 	room           roomKeeper
 	secrets        *secret.Service
+	pins           *pinQueue
 }
 
 // Run implements the API.

@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/batch"
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
@@ -62,28 +64,68 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 		if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
 			return err
 		}
-		// Forks that raced for their parent's head would each swap it many times.
-		end, err := svc.term.Heads.Take(ctx, parent.ID)
-		if err != nil {
-			return err
-		}
-		defer end()
-		if req.Template != "" { // It may be shared no longer.
-			if h, _, err := svc.source(ctx, req); err != nil {
+		pinned, err := svc.pin(ctx, req, parent.ID, generation, id)
+		if err = cmp.Or(ctx.Err(), err); err == nil { // A caller who has left may have no pin.
+			err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
+				_, err := svc.repo.Heads.ForkPinned(ctx, pinned, id, actor)
 				return err
-			} else if h.ID != parent.ID {
-				return request.ErrRemoved
-			}
+			})
 		}
-		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
-			_, err := svc.repo.Heads.Fork(ctx, parent.ID, generation, id, actor)
-			return err
-		})
 		if errors.Is(err, heads.ErrTooManyForks) {
 			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, heads.ErrTooManyForks)
 		}
 		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
 	})
+}
+
+// Forks that have the same forkSource are pinned together.
+type forkSource struct {
+	parent, template, tenant string
+	generation               uint64
+}
+
+// A newFork waits for its pin until left is closed.
+type newFork struct {
+	id   string
+	left <-chan struct{}
+}
+
+type pinQueue = batch.Queue[forkSource, newFork, heads.Pinned]
+
+// pin keeps a generation of the parent for a new fork. The forks that wait for the parent's head share one turn and one swap.
+func (svc createService) pin(ctx context.Context, req *v1.ForkRequest, parent string, generation uint64, id string) (heads.Pinned, error) {
+	from := forkSource{parent, req.Template, caller.Tenant(ctx), generation}
+	return svc.pins.Join(from, newFork{id, ctx.Done()}, func(forks []newFork) (pinned heads.Pinned, _ error) {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The others outlast this caller.
+		defer cancel()
+		defer context.AfterFunc(svc.term.Context(), cancel)()
+		end, err := svc.term.Heads.Take(ctx, parent)
+		if err != nil {
+			return pinned, err
+		}
+		defer end()
+		if req.Template != "" { // It may be shared no longer.
+			if h, _, err := svc.source(ctx, req); err != nil {
+				return pinned, err
+			} else if h.ID != parent {
+				return pinned, request.ErrRemoved
+			}
+		}
+		var ids []string
+		for _, f := range forks {
+			if !chans.IsClosed(f.left) {
+				ids = append(ids, f.id)
+			}
+		}
+		if len(ids) == 0 {
+			return pinned, context.Canceled
+		}
+		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) (err error) {
+			pinned, err = svc.repo.Heads.PinForForks(ctx, parent, generation, ids)
+			return err
+		})
+		return pinned, err
+	}).Wait(ctx)
 }
 
 // checkNamesNoSecret refuses a template that comes of a sandbox whose name is its secret, for as long as that exists.

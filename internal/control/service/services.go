@@ -30,6 +30,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/fsck"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
 )
 
@@ -122,7 +123,7 @@ func Start(t *leader.Term, config Config) *Services {
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
 	secrets := secret.New(t, repo.Templates)
-	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room, secrets}
+	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room, secrets, &pinQueue{Most: heads.DirectPins}}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()

@@ -37,10 +37,19 @@ var listedEtc = strings.Fields(`
 // unlisted returns the host's paths below dir that match none of the patterns, and lead to no match.
 // A pattern that ends in a slash shows an empty directory.
 func unlisted(dir string, patterns []string) (paths []string) {
+	// Most patterns begin with a plain name, and to match each against each name takes milliseconds.
+	plain, wild := map[string][]string{}, []string(nil)
+	for _, pattern := range patterns {
+		if first, _, _ := strings.Cut(pattern, "/"); strings.ContainsAny(first, `*?[\`) {
+			wild = append(wild, pattern)
+		} else {
+			plain[first] = append(plain[first], pattern)
+		}
+	}
 	for _, name := range namesIn(dir, ".") {
 		var whole bool
 		var deeper []string
-		for _, pattern := range patterns {
+		for _, pattern := range slices.Concat(plain[name], wild) {
 			first, rest, more := strings.Cut(pattern, "/")
 			if matched, _ := filepath.Match(first, name); matched && more {
 				deeper = append(deeper, rest)

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -35,8 +34,23 @@ var suspect = []string{
 	"/etc/gitconfig", "/etc/wgetrc", "/etc/gemrc", "/etc/maven/settings.xml", "/etc/profile.d/*", "/usr/local/go/go.env",
 }
 
-// credential matches a line that is no comment and has a user in a URL, or a word for a secret.
-var credential = regexp.MustCompile(`(?im)^[ \t]*(?:[^#;\s].*)?(?:://[^/\s]*@|_auth|token|passw|secret|authorization|api[_-]?key)`)
+// secretWords are words for a secret, in lower case.
+var secretWords = []string{"_auth", "token", "passw", "secret", "authorization", "apikey", "api_key", "api-key"}
+
+// isCredential reports whether a line is no comment, and has a user in a URL or one of secretWords.
+// A regular expression for that took a third of each survey.
+func isCredential(line string) bool {
+	line = strings.ToLower(strings.TrimLeft(line, " \t"))
+	if strings.HasPrefix(line, "#") || strings.HasPrefix(line, ";") {
+		return false
+	}
+	for _, rest := range strings.Split(line, "://")[1:] {
+		if end := strings.IndexAny(rest, "@/ \t\r\n\f"); end >= 0 && rest[end] == '@' {
+			return true
+		}
+	}
+	return slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(line, word) })
+}
 
 // walked are the directories whose private files are hidden as well as unreadable,
 // so that tools can create their own, such as dpkg's locks.
@@ -124,7 +138,7 @@ func holdsCredential(path string) bool {
 		return false
 	}
 	b, err := os.ReadFile(path)
-	return err != nil || credential.Match(b)
+	return err != nil || slices.ContainsFunc(strings.Split(string(b), "\n"), isCredential)
 }
 
 // ownFiles returns the files that describe the actor.

@@ -15,10 +15,12 @@ import (
 
 // The builder works on a tmpfs that only its own mount namespace has.
 const (
-	workbench = "/tmp"
-	newRoot   = workbench + "/root"    // the actor's root as it is assembled
-	plainRoot = workbench + "/plain"   // Config.Root with the ids as stored
-	mappedDir = workbench + "/private" // privateDir with the actor's host ids
+	workbench  = "/tmp"
+	newRoot    = workbench + "/root"    // the actor's root as it is assembled
+	plainRoot  = workbench + "/plain"   // Config.Root with the ids as stored
+	mappedDir  = workbench + "/private" // privateDir with the actor's host ids
+	newDev     = workbench + "/dev"
+	emptyCover = workbench + "/cover"
 )
 
 // privateDir holds the upper layers and /dev/shm. The actor sees it empty.
@@ -73,7 +75,17 @@ func (a *assembly) mountVolume() error {
 			return err
 		}
 	}
-	if err := mountTmpfs("stet", workbench, 0, "mode=755"); err != nil {
+	// Each hold of the machine's lock on device numbers waits for other starts, so one serves all that the root needs.
+	err = devnum.Guard(func() error {
+		if err := mountAt("stet", workbench, "tmpfs", 0, "mode=755"); err != nil {
+			return err
+		}
+		mount := func(source, path string, flags uintptr) error {
+			return errors.Join(os.Mkdir(path, 0o755), mountAt(source, path, "tmpfs", flags, a.tmpfsOptions()))
+		}
+		return errors.Join(mount("stet", emptyCover, unix.MS_RDONLY), mount("dev", newDev, unix.MS_NOSUID))
+	})
+	if err != nil {
 		return err
 	}
 	if err := attachMount(plain, plainRoot); err != nil {
@@ -94,23 +106,19 @@ func (a *assembly) mountVolume() error {
 		}
 		a.mounts = append(a.mounts, mount{Path: dir})
 	}
-	for _, dir := range []string{privateDir, "/run/stet"} {
-		if dir == "/run/stet" && run >= 0 {
-			err = attachMount(run, newRoot+dir)
-		} else {
-			err = mountTmpfs("stet", newRoot+dir, unix.MS_RDONLY, a.tmpfsOptions())
-		}
-		if err != nil {
-			return err
-		}
+	if err := bind(emptyCover, newRoot+privateDir, unix.MountAttr{}); err != nil {
+		return err
 	}
-	return nil
+	if run < 0 {
+		return bind(emptyCover, newRoot+"/run/stet", unix.MountAttr{})
+	}
+	return attachMount(run, newRoot+"/run/stet")
 }
 
 // mountDev makes a read-only /dev, since changes to it would not be saved.
 func (a *assembly) mountDev() error {
 	dev := newRoot + "/dev"
-	if err := mountTmpfs("dev", dev, unix.MS_NOSUID, a.tmpfsOptions()); err != nil {
+	if err := bind(newDev, dev, unix.MountAttr{}); err != nil {
 		return err
 	}
 	// The way there leads through the actor's root, which may have any owner and mode.

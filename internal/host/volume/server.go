@@ -52,7 +52,9 @@ func serve() {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	_ = priority.Raise() // The worker has warned of a refusal.
 	protect()
-	debug.SetGCPercent(50)
+	// A small heap is for a server at rest. In a restore it would spend a quarter of its time on collections.
+	debug.SetGCPercent(400)
+	time.AfterFunc(evictAfter/2, func() { debug.SetGCPercent(50) })
 	c, err := configure()
 	must(err)
 	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE)

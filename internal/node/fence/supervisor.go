@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/batch"
 )
 
 const (
@@ -28,6 +31,8 @@ type supervisor struct {
 	nudges chan struct{}
 	// mended is called, in a goroutine of its own, after a watchdog has ended a freeze that it had not made.
 	mended func()
+	// passes lets the actors that are admitted together share one pass of the watchdog, which looks at all of them.
+	passes batch.Shared[struct{}]
 
 	mu      sync.Mutex
 	closed  bool
@@ -73,6 +78,11 @@ func (s *supervisor) nudge() {
 // sync returns once a watchdog has applied the table as it is now. It replaces
 // a watchdog that has died or hangs.
 func (s *supervisor) sync() error {
+	_, err := s.passes.Join(func() (struct{}, error) { return struct{}{}, s.pass() }).Wait(context.Background())
+	return err
+}
+
+func (s *supervisor) pass() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {

@@ -43,17 +43,44 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 			return t.settleFork(ctx, h.Head, cur.Head)
 		}
 	}
-	parent, source, holder, err := t.pinFor(ctx, cur, generation, newID)
-	if err != nil {
-		return Head{}, fmt.Errorf("pin: %w", err)
-	}
-	m, err := t.packs.Manifest(ctx, source.Manifest)
-	if err == nil {
-		err = t.checkSurvival(ctx, parent, source)
-	}
+	pinned, err := t.pin(ctx, cur, generation, []string{newID})
 	if err != nil {
 		return Head{}, err
 	}
+	return t.ForkPinned(ctx, pinned, newID, actor)
+}
+
+// A Pinned is a generation that is kept for forks whose heads have yet to be written.
+type Pinned struct {
+	parent   Head
+	source   Kept
+	manifest format.Manifest
+	// holder has their pins: the parent, or one of its relays.
+	holder string
+}
+
+// PinForForks is the first half of [Table.Fork] for up to [DirectPins] new IDs, in as few swaps as for one. It must not be repeated for an ID.
+func (t *Table) PinForForks(ctx context.Context, id string, generation uint64, newIDs []string) (Pinned, error) {
+	cur, err := t.Existing(ctx, id)
+	if err != nil {
+		return Pinned{}, fmt.Errorf("pin: %w", err)
+	}
+	return t.pin(ctx, cur, generation, newIDs)
+}
+
+func (t *Table) pin(ctx context.Context, cur Tagged, generation uint64, newIDs []string) (p Pinned, err error) {
+	if p.parent, p.source, p.holder, err = t.pinFor(ctx, cur, generation, newIDs); err != nil {
+		return p, fmt.Errorf("pin: %w", err)
+	}
+	if p.manifest, err = t.packs.Manifest(ctx, p.source.Manifest); err != nil {
+		return p, err
+	}
+	return p, t.checkSurvival(ctx, p.parent, p.source)
+}
+
+// ForkPinned is the second half of [Table.Fork], for one of the IDs that p was made for. It leaves the parent's head alone.
+func (t *Table) ForkPinned(ctx context.Context, p Pinned, newID string, actor spec.Actor) (Head, error) {
+	parent, source, holder, m := p.parent, p.source, p.holder, p.manifest
 	if m.State.KeyID != format.NoKey && !parent.Encrypted() { // Its keys went with its removal, after an earlier attempt had pinned it.
 		if _, err := t.Get(ctx, newID); err != nil {
 			return Head{}, err
@@ -83,12 +110,13 @@ func (t *Table) Fork(ctx context.Context, id string, generation uint64, newID st
 	return h, err
 }
 
-// pinFor pins a generation of cur for a child, and returns who holds that pin: cur or one of its relays.
-func (t *Table) pinFor(ctx context.Context, cur Tagged, generation uint64, child string) (_ Head, source Kept, holder string, err error) {
+// pinFor pins a generation of cur for some children, and returns who holds their pins: cur or one of its relays.
+func (t *Table) pinFor(ctx context.Context, cur Tagged, generation uint64, children []string) (_ Head, source Kept, holder string, err error) {
+	child := children[0] // One swap pins all of them or none.
 	if source, err = cur.restorable(generation); err == nil && !cur.HasPin(child) {
 		for _, p := range slices.Backward(cur.Pins) {
 			if p.Relayed() && p.Manifest == source.Manifest {
-				if err := t.joinRelay(ctx, p, child); !errors.Is(err, errRelayClosed) {
+				if err := t.joinRelay(ctx, p, children); !errors.Is(err, errRelayClosed) {
 					return cur.Head, source, p.Child, err
 				}
 				break
@@ -109,33 +137,41 @@ func (t *Table) pinFor(ctx context.Context, cur Tagged, generation uint64, child
 		if len(h.Pins) >= MaxPins {
 			return ErrTooManyForks
 		}
-		pin := Pin{Child: child, Manifest: source.Manifest, At: wallclock.Now()}
-		if len(h.Pins) >= DirectPins && slices.ContainsFunc(h.Pins, func(p Pin) bool { return p.Manifest == pin.Manifest }) {
-			pin.Child = relay
+		holders := children
+		shared := len(children) > 1 || slices.ContainsFunc(h.Pins, func(p Pin) bool { return p.Manifest == source.Manifest })
+		if shared && len(h.Pins)+len(children) > DirectPins {
+			holders = []string{relay}
 		}
-		h.Pins, h.aside = append(h.Pins, pin), true
+		h.Pins, h.aside = append(h.Pins, newPins(holders, source.Manifest)...), true
 		return nil
 	})
 	if err != nil || !cur.HasPin(relay) {
 		return cur.Head, source, cur.ID, err
 	}
-	first := Head{ID: relay, State: Removed, Parent: cur.ID, Recovery: cur.Recovery, Pins: []Pin{{Child: child, Manifest: source.Manifest, At: wallclock.Now()}}}
+	first := Head{ID: relay, State: Removed, Parent: cur.ID, Recovery: cur.Recovery, Pins: newPins(children, source.Manifest)}
 	if h, err := t.Insert(ctx, first); err != nil && (!errors.Is(err, ErrExists) || !h.HasPin(child)) {
 		return cur.Head, source, relay, err
 	}
 	return cur.Head, source, relay, nil
 }
 
-// joinRelay adds a child to the relay that has a pin. One that has had no children for an instant may have given that up.
-func (t *Table) joinRelay(ctx context.Context, relay Pin, child string) error {
+func newPins(children []string, manifest format.Ref) (pins []Pin) {
+	for _, child := range children {
+		pins = append(pins, Pin{Child: child, Manifest: manifest, At: wallclock.Now()})
+	}
+	return pins
+}
+
+// joinRelay adds children to the relay that has a pin. One that has had no children for an instant may have given that up.
+func (t *Table) joinRelay(ctx context.Context, relay Pin, children []string) error {
 	_, err := t.Update(ctx, relay.Child, func(h *Head, _ bool) error {
 		switch {
-		case h.HasPin(child):
+		case h.HasPin(children[0]):
 			return ErrDone
-		case len(h.Pins) == 0 || len(h.Pins) >= RelayPins:
+		case len(h.Pins) == 0 || len(h.Pins)+len(children) > RelayPins:
 			return errRelayClosed
 		}
-		h.Pins = append(h.Pins, Pin{Child: child, Manifest: relay.Manifest, At: wallclock.Now()})
+		h.Pins = append(h.Pins, newPins(children, relay.Manifest)...)
 		return nil
 	})
 	if errors.Is(err, ErrNotFound) || errors.Is(err, format.ErrCorrupt) {
