@@ -135,6 +135,8 @@ type Needs struct {
 	Held []fds.Held
 	// LockedTmpfs has the device of each sandbox's tmpfs in which a file has a POSIX lock.
 	LockedTmpfs []uint64
+	// Leased says that a file has a lease, so nothing else may open the volume's files until the restore has ended.
+	Leased bool
 }
 
 // Later returns the needs of an actor that ran on after its cut, and was lost. Its clocks and
@@ -158,5 +160,6 @@ func Describe(state []byte) (Needs, error) {
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
 		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Held: s.Descriptors.Held(s.Files), LockedTmpfs: s.lockedTmpfs(),
+		Leased: s.Descriptors.HasLease(),
 	}, nil
 }

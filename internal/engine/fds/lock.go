@@ -192,6 +192,13 @@ func (s *State) Locked() map[fileref.ID]uint32 {
 	return files
 }
 
+// HasLease reports whether a file has a lease, which a restore cannot take while another process has that file open.
+func (s *State) HasLease() bool {
+	return slices.ContainsFunc(s.Descs, func(d Desc) bool {
+		return slices.ContainsFunc(d.Locks, func(l Lock) bool { return l.Class == classLease })
+	})
+}
+
 // breakLeases starts again the breaks that were under way. Every lease must be held.
 func (r *Restorer) breakLeases() error {
 	for i, d := range r.state.Descs {

@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -144,23 +146,56 @@ func TestPrewarmCachesTheFilesThatWereJustModified(t *testing.T) {
 	}
 }
 
+func TestPrewarmReachesTheEndOfALargeFile(t *testing.T) {
+	t.Parallel()
+	const size, end = 2*partsSpan + adviceStep/2, 3 * adviceStep
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), fmt.Sprintf("truncate -s %d large; head -c %d /dev/urandom >>large", size-end, end))
+	im.commit(t, v)
+	v = im.openMirrored(t, im.mirror(t))
+	f, err := os.Open(filepath.Join(v.Path(), "large"))
+	check(t, err)
+	defer f.Close()
+	eventually(t, "its end is cached", func() bool { // The kernel may skip some of the advice.
+		var stat unix.Cachestat_t
+		check(t, v.Prewarm(t.Context(), im.Blocks, time.Time{}, 1<<30), unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{Off: size - end}, &stat, 0))
+		return stat.Cache*page.Size == end
+	})
+}
+
 // BenchmarkPrewarm times the restore of a volume from a mirror, until its files are in the page cache.
+// It also reports how long a reader's small reads take meanwhile.
 func BenchmarkPrewarm(b *testing.B) {
-	const files = 2048
-	v, im := newVolume(b, benchSize)
-	shell(b, v.Path(), "tr '\\0' x </dev/zero | head -c 2048M | split -b 1M -d -a 4 - f")
-	im.commit(b, v)
-	check(b, v.Close())
-	b.SetBytes(files << 20)
-	for b.Loop() {
-		b.StopTimer()
-		m := im.mirror(b)
-		b.StartTimer()
-		v := im.openMirrored(b, m)
-		check(b, v.Prewarm(b.Context(), im.Blocks, time.Time{}, benchSize))
-		shell(b, v.Path(), "cat f0000 f2047 >/dev/null")
-		b.StopTimer()
-		check(b, v.Close())
-		b.StartTimer()
+	const total, chunk = 1 << 30, 16 << 10
+	for _, files := range []int64{1024, 2} {
+		b.Run(fmt.Sprint(files, "-files"), func(b *testing.B) {
+			v, im := newVolume(b, benchSize)
+			shell(b, v.Path(), fmt.Sprintf("for i in $(seq 0 %d); do head -c %d /dev/zero >$i; done", files-1, total/files))
+			im.commit(b, v)
+			check(b, v.Close())
+			b.SetBytes(total)
+			var reads []time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				m := im.mirror(b)
+				b.StartTimer()
+				v := im.openMirrored(b, m)
+				warmed := make(chan error, 1)
+				go func() { warmed <- v.Prewarm(b.Context(), im.Blocks, time.Time{}, benchSize) }()
+				for busy := 1; len(warmed) == 0 || busy > 0; busy, _ = v.inFlight() {
+					began := time.Now()
+					f, err := os.Open(fmt.Sprint(v.Path(), "/", rand.Int64N(files)))
+					check(b, err)
+					_, err = f.ReadAt(make([]byte, chunk), rand.Int64N(total/files/chunk)*chunk)
+					check(b, err, f.Close())
+					reads = append(reads, time.Since(began))
+					time.Sleep(time.Millisecond)
+				}
+				b.StopTimer()
+				check(b, <-warmed, v.Close())
+				b.StartTimer()
+			}
+			b.ReportMetric(quantile(reads, 0.9), "p90-read-ms")
+		})
 	}
 }

@@ -115,7 +115,7 @@ func TestTheReadAheadOpensNoFileDuringACut(t *testing.T) {
 	fetches := func(ctx context.Context) bool {
 		const budget = 1 << 30
 		w := &rewarmer{volume: v, budget: budget}
-		w.fetch(ctx, coldFile{handle: handle})
+		w.fetchSome(ctx, &fileQueue{next: []coldFile{{handle: handle}}})
 		return w.left() < budget
 	}
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -89,6 +90,9 @@ func serve() {
 	fs.fetcher = f
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
 	fs.disk.useMirror(c.Mirrored, c.Sums)
+	if c.Mirrored.Len() > bulkFill { // Its refill of the page cache will have many reads under way.
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(runtime.NumCPU(), mostParts)))
+	}
 	c.Sums = nil // The disk lets go of them.
 	go f.fetchAhead(early)
 	ctl.load = sync.OnceFunc(func() { go f.loadAll(recent) })

@@ -33,9 +33,14 @@ func (in builder) useMirror(disk *volume.Config, saved *packstore.Generation) {
 	}
 }
 
-// prewarm fills the page cache of a volume that was made of a mirror, once the rebuilds under way are over.
-func (in builder) prewarm(saved *packstore.Generation, began time.Time) {
-	in.host.wave.Yield(in.ctx)
+// mostlyMirrored reports whether the volume has over half of a generation's blocks from a mirror.
+func (in *parts) mostlyMirrored(saved *packstore.Generation) bool {
+	return 2*in.mirrored > saved.Space(volume.Space).Present().Len()
+}
+
+// prewarm fills the page cache of a volume that was made of a mirror.
+func (in builder) prewarm(saved *packstore.Generation) {
+	began := time.Now()
 	err := in.volume.Prewarm(in.ctx, saved.RecentPages(volume.Space), saved.Manifest.CutAt.Add(-warmFiles), 2*in.record.Spec.Memory)
 	slog.Info("warmed files", "actor", in.record.Spec.Name, "took", round(time.Since(began)), "error", err)
 }
