@@ -29,7 +29,7 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		return e
 	}
 	whole := func(e images.Entry) bool {
-		return repo.Packs.WithCache(t.TempDir()).StockWhole(ctx, e.Manifest) == nil
+		return repo.Packs.WithCache(t.TempDir()).StockSpace(ctx, e.Manifest, "s") == nil
 	}
 	seen := images.Sightings{}
 	collect := func(passed time.Duration, users func() map[string]string) {

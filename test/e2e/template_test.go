@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
@@ -72,6 +74,57 @@ func TestCopiesOfATemplateWithDatabasesRunOnOneWorker(t *testing.T) {
 	look := fmt.Sprintf(`echo $WHO $KEPT; free -m | awk '/Mem/ {print $2}'; bash -c ': >/dev/tcp/%s/9000'; echo $?`, networktest.Public)
 	awaitScript(c, "one", look, "template kept 4096 0")
 	awaitScript(c, "two", look, "two kept 200 1")
+}
+
+func TestForksShareTheirParentsFilesOnAWorker(t *testing.T) {
+	t.Parallel()
+	const size = 30 << 20
+	c := localtest.Start(t, "--workers", "1")
+	c.Run("run", "--name", "parent", "--", "sleep", "infinity")
+	c.Run("exec", "parent", "--", "sh", "-c", fmt.Sprintf("head -c %d /dev/urandom >tools; sha256sum tools >sum", size))
+	c.Run("suspend", "parent")
+	forks := []string{"one", "two", "three"}
+	for _, name := range forks {
+		c.Run("fork", "parent", name)
+		c.Checkpoint(name)
+	}
+	find := func(pattern string) []string {
+		found, _ := filepath.Glob(filepath.Join(c.Dir, "nodes/worker-1", pattern)) // The pattern is sound.
+		return found
+	}
+	c.Eventually(func() error {
+		if copies := find("images/*/stocked"); len(copies) != 1 {
+			return fmt.Errorf("the whole copies are %v", copies)
+		}
+		return nil
+	})
+	c.Run("rm", "parent")
+	c.Run("fault", "restart", "worker-1")
+	for _, name := range forks {
+		awaitScript(c, name, "echo runs", "runs")
+	}
+	volumes := find("actors/*/volume/blocks")
+	for _, path := range volumes {
+		var st unix.Stat_t
+		if unix.Stat(path, &st) == nil && st.Blocks*512 > size/2 { // A trial restore's may have gone.
+			t.Errorf("an idle fork takes %d bytes", st.Blocks*512)
+		}
+	}
+	if len(volumes) < len(forks) {
+		t.Fatalf("the volumes are %v", volumes)
+	}
+
+	for _, store := range []string{"store-1", "store-2", "store-3"} {
+		c.Run("fault", "kill", store)
+	}
+	awaitScript(c, "one", "sha256sum -c sum", "tools: OK")
+	c.Up()
+	c.Run("exec", "two", "--", "sh", "-c", "echo more >>tools; sha256sum tools >sum")
+	c.Run("suspend", "two")
+	c.Run("resume", "two")
+	for _, name := range forks {
+		awaitScript(c, name, "sha256sum -c sum", "tools: OK")
+	}
 }
 
 func TestAForkKeepsTheProgramsOwnCopiesOfADatabasesNumbers(t *testing.T) {

@@ -49,6 +49,9 @@ type fetcher struct {
 	hurried atomic.Bool
 	began   atomic.Bool // the load
 	stalls  stalls
+	// overdrawn, unless it is nil, is called once reads have brought allowance bytes that are not the image's.
+	overdrawn func()
+	allowance atomic.Int64
 	// storing is shared by the small reads that have been served, until the rest of their bundles is stored.
 	storing sync.RWMutex
 	// urgent keeps a load at full speed from taking the disk again while others wait for it.
@@ -247,6 +250,9 @@ func (f *fetcher) loadAll(first []uint32) {
 
 // put is for blocks that a reader waits for, or soon will.
 func (f *fetcher) put(p []byte, off uint64) error {
+	if f.overdrawn != nil && f.allowance.Add(-int64(f.eager(span(p, off)).Len())) < 0 {
+		f.overdrawn()
+	}
 	f.urgent.RLock()
 	defer f.urgent.RUnlock()
 	err := onceThereIsRoom(func() error {

@@ -112,6 +112,27 @@ func TestABulkAnswerThatFailsKeepsItsPiecesAndItsError(t *testing.T) {
 	}
 }
 
+func TestALazyVolumeLoadsItselfOnceHalfOfItHasBeenRead(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	few, most, rest := writeRandom(t, v, "few", 64<<10), writeRandom(t, v, "most", 16<<20), writeRandom(t, v, "rest", 8<<20)
+	im.commit(t, v)
+	c := im.config(t)
+	c.Lazy, c.LoadAfter = true, 0
+	v = openVolume(t, c)
+	expectFile(t, v, "few", few)
+	if answer, err := v.request(t.Context(), requestStatus); err != nil || !answer.Fetching {
+		t.Fatalf("after a small read it needs no base: %v", err)
+	}
+	expectFile(t, v, "most", most)
+	eventually(t, "it has loaded itself", func() bool {
+		answer, err := v.request(t.Context(), requestStatus)
+		return err == nil && !answer.Fetching
+	})
+	im.setDown(t, true)
+	expectFile(t, v, "rest", rest)
+}
+
 // BenchmarkLoad restores a volume from a base that costs little, and then reads its files at random as a hot actor does.
 // It reports the load's speed, and how long after it the reads take under a tenth of the time.
 func BenchmarkLoad(b *testing.B) {

@@ -42,7 +42,7 @@ type serverConfig struct {
 	Present, Image, Shown page.Ranges
 	History               []byte
 	LoadAfter             time.Duration
-	Hurried, Brief        bool
+	Hurried, Brief, Lazy  bool
 	// Mirrored is the blocks that the block file has from a [Mirror].
 	Mirrored page.Ranges
 	Sums     blockSums
@@ -94,12 +94,16 @@ func serve() {
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), min(runtime.NumCPU(), mostParts)))
 	}
 	c.Sums = nil // The disk lets go of them.
-	go f.fetchAhead(early)
 	ctl.load = sync.OnceFunc(func() { go f.loadAll(recent) })
+	if c.Lazy {
+		f.allowance.Store(int64(c.Present.Subtract(c.Shown).Len() / 2))
+		f.overdrawn = sync.OnceFunc(func() { ctl.load(); go f.hurryWhenStarved(ctl.load) })
+	}
+	go f.fetchAhead(early)
 	if f.hurried.Store(c.Hurried); c.Hurried {
 		ctl.load()
 	}
-	if !c.Brief {
+	if !c.Brief && !c.Lazy {
 		time.AfterFunc(c.LoadAfter, ctl.load)
 		go f.hurryWhenStarved(ctl.load)
 	}

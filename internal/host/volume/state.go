@@ -28,6 +28,8 @@ type state struct {
 	Pid     int // of the block server
 	Loop    int // number of the loop device
 	Mounted bool
+	// Lazy is as in its [Config].
+	Lazy bool `json:",omitempty"`
 	// Rehearsal is for [Volume.Rehearsal].
 	Rehearsal bool `json:",omitempty"`
 }

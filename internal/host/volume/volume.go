@@ -14,8 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // Space names the volume's blocks in a generation.
@@ -69,6 +71,8 @@ type Config struct {
 	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
 	// [Volume.Load] comes first.
 	LoadAfter time.Duration
+	// Lazy takes the place of LoadAfter for a base that stays near. The load then begins only once half of that has been read.
+	Lazy bool
 	// Brief says that the volume is about to be thrown away. It takes a spare device, and fetches only the blocks that are read.
 	Brief bool
 	// Hurried is like a [Volume.Hurry] before the mount.
@@ -170,8 +174,8 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 			return nil, err
 		}
 	}
-	st := state{Size: c.Size}
-	told := serverConfig{Dir: c.Dir, Size: c.Size, Overflow: c.Overflow, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried, Brief: c.Brief}
+	st := state{Size: c.Size, Lazy: c.Lazy}
+	told := serverConfig{Dir: c.Dir, Size: c.Size, Overflow: c.Overflow, History: c.History, LoadAfter: c.LoadAfter, Hurried: c.Hurried, Brief: c.Brief, Lazy: c.Lazy}
 	told.Mirrored, told.Sums = c.Mirror.handOver(c.Dir)
 	for _, r := range told.Mirrored {
 		v.supplier.noteSent(r)
@@ -431,6 +435,9 @@ func (v *Volume) Load(ctx context.Context) error {
 	}
 }
 
+// AwaitLocal returns once [Volume.Fetching] is false, or ctx ends.
+func (v *Volume) AwaitLocal(ctx context.Context) { _ = chans.Await(ctx, v.local) }
+
 // Hurry begins to fetch all the blocks that are still in the base, at full speed.
 func (v *Volume) Hurry(ctx context.Context) error {
 	_, err := v.request(ctx, requestHurry)
@@ -439,9 +446,13 @@ func (v *Volume) Hurry(ctx context.Context) error {
 
 // watchFetching keeps Fetching up to date, as every request does.
 func (v *Volume) watchFetching() {
+	period := 100 * time.Millisecond
+	if v.state.Lazy { // It may stay so for good.
+		period = 5 * time.Second
+	}
 	for v.Fetching() && v.Err() == nil {
 		_, _ = v.request(context.Background(), requestStatus)
-		time.Sleep(100 * time.Millisecond)
+		_ = timers.Sleep(v.failed, period)
 	}
 	v.supplier.rest()
 }

@@ -21,6 +21,14 @@ func (in *parts) openImage(ctx context.Context) (page.Space, error) {
 	return image.Space(volume.Space), nil
 }
 
+// cached returns packs that look on this node first for the generation that the instance began from.
+func (in *parts) cached(packs *packstore.Store) *packstore.Store {
+	if in.record.SharesFiles {
+		return packs.WithCache(in.host.images.cache(in.record.parentCopy()))
+	}
+	return in.warmCopy.Over(packs)
+}
+
 // base returns the opener of the blocks that the instance's volume began with, or nil if there are none.
 // saved is the generation of its record, or nil if that has not been read.
 func (in *parts) base(saved *packstore.Generation) volume.Opener {
@@ -38,7 +46,7 @@ func (in *parts) base(saved *packstore.Generation) volume.Opener {
 		var own page.Space
 		if first := given.Swap(nil); first != nil && *first != nil {
 			own = *first
-		} else if saved, err := in.warmCopy.Over(repo.Packs).WithRing(r.Ring).Open(ctx, cmp.Or(in.twin.Stored(), r.Manifest)); err == nil {
+		} else if saved, err := in.cached(repo.Packs).WithRing(r.Ring).Open(ctx, cmp.Or(in.twin.Stored(), r.Manifest)); err == nil {
 			own = saved.Space(volume.Space)
 		} else {
 			return nil, err

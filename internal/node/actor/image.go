@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,14 +27,14 @@ const (
 	stockedFile = "stocked"
 )
 
-// An imageCache is the node's copies of images, each a cache that all its actors read.
+// An imageCache is the node's copies of images and of forks' parents, each a cache of blocks that all its actors read.
 type imageCache struct {
 	dir    string
 	repo   *snapshot.Repo
 	ledger *capacity.Ledger
 
 	mu     sync.Mutex
-	copies map[string]*imageCopy // by build
+	copies map[string]*imageCopy // by build, or by [record.parentCopy]
 }
 
 type imageCopy struct {
@@ -77,8 +78,11 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 	return c.copies[build]
 }
 
+// A locator returns the manifest of the blocks that a copy is for.
+type locator = func(context.Context) (format.Ref, error)
+
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
-func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring) error {
+func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring, locate locator) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.copyLocked(build)
@@ -95,22 +99,22 @@ func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring)
 	if m.stop == nil {
 		var stocking context.Context
 		stocking, m.stop = context.WithCancel(context.Background())
-		go c.stock(stocking, build, ring)
+		go c.stock(stocking, build, ring, locate)
 	}
 	return os.MkdirAll(c.cache(build), 0o700)
 }
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
-func (c *imageCache) stock(ctx context.Context, build string, ring *keyring.Ring) {
+func (c *imageCache) stock(ctx context.Context, build string, ring *keyring.Ring, locate locator) {
 	stocked := filepath.Join(c.cache(build), stockedFile)
 	_ = timers.Sleep(ctx, time.Second)
 	_ = retry.Do(ctx, 2*time.Second, time.Minute, func() error { // It fails only when nobody needs the build.
 		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
 			return nil
 		}
-		m, err := c.repo.Images.WithRing(ring).Build(ctx, build)
+		manifest, err := locate(ctx)
 		if err == nil {
-			err = c.repo.Packs.WithCache(c.cache(build)).WithRing(ring).StockWhole(ctx, m.Manifest)
+			err = c.repo.Packs.WithCache(c.cache(build)).WithRing(ring).StockSpace(ctx, manifest, volume.Space)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
@@ -127,7 +131,30 @@ func (in builder) holdImage() error {
 	if in.record.Spec.Image == "" {
 		return nil
 	}
-	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild(), in.record.Ring)
+	images, build, ring := in.host.repo.Images, in.record.Spec.ImageBuild(), in.record.Ring
+	return in.host.images.hold(in.ctx, build, ring, func(ctx context.Context) (format.Ref, error) {
+		m, err := images.WithRing(ring).Build(ctx, build)
+		return m.Manifest, err
+	})
+}
+
+// parentCopy names the copy that the forks of one generation share.
+func (r *record) parentCopy() string {
+	return fmt.Sprintf("fork-%x", sha256.Sum256(fmt.Append(nil, r.Manifest.Key, " ", r.Manifest.Offset)))
+}
+
+// holdParent keeps the blocks that a fork shares, if any, on the node for as long as its volume may ask for them.
+func (in builder) holdParent() error {
+	if !in.record.SharesFiles {
+		return nil
+	}
+	ctx, release := context.WithCancel(in.ctx)
+	go func() {
+		defer release()
+		in.volume.AwaitLocal(ctx)
+	}()
+	manifest := in.record.Manifest
+	return in.host.images.hold(ctx, in.record.parentCopy(), in.record.Ring, func(context.Context) (format.Ref, error) { return manifest, nil })
 }
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.

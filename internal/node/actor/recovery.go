@@ -122,7 +122,7 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 		return nil, err
 	case in.recalled == 0 || !repo.Heads.InDoubt(ctx, writer.Head()): // The given head may be from before the recovery.
 		err = loss
-	case in.volume.Fetching():
+	case !in.takeSharedFiles(ctx):
 		err = fmt.Errorf("%w, and not all of its files have been fetched", loss)
 	default:
 		err = in.volume.Resave(ctx, in.record.Spec.Image != "")
@@ -133,6 +133,17 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 	}
 	in.volume.ResaveUnlinked() // A new worker saves memory and logs in full anyway.
 	return writer, nil
+}
+
+// takeSharedFiles reports whether the volume has all its blocks, once a fork has copied those that it shares.
+func (in *saver) takeSharedFiles(ctx context.Context) bool {
+	const patience = time.Minute // The worker's copy may lack what the store has lost.
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if in.record.SharesFiles && in.volume.Hurry(ctx) == nil {
+		in.volume.AwaitLocal(ctx)
+	}
+	return !in.volume.Fetching()
 }
 
 // resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.
@@ -157,6 +168,9 @@ func (in *saver) resave(err error, changes []page.Change, memory []string) {
 		case c.Space == volume.UnlinkedSpace:
 			in.volume.ResaveUnlinked()
 		case c.Space == volume.Space:
+			if in.record.SharesFiles { // Until it has those blocks its cuts fail as this one has.
+				_ = in.volume.Hurry(in.ctx) // It fails only as the instance ends.
+			}
 			if err := in.volume.Resave(in.ctx, false); err != nil {
 				slog.Warn("an actor's files stay unsaved", "actor", in.record.Spec.Name, "error", err)
 			}

@@ -72,12 +72,12 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
 	warm, helpers := in.host.replicas.Take(in.ID())
-	in.warmCopy = warm
+	in.warmCopy, in.record.SharesFiles = warm, restore.SharesFiles(plan)
 	defer helpers.Dismiss()
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.warmCopy.Over(in.host.replicas.PacksFor(plan.Head)).WithRing(in.record.Ring).Open(ctx, from.Manifest)
+	saved, err := in.cached(in.host.replicas.PacksFor(plan.Head)).WithRing(in.record.Ring).Open(ctx, from.Manifest)
 	if err != nil {
 		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
@@ -125,7 +125,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if !in.Rehearsal() && how.ExpectsChurn {
 		in.tree.Expect(saved.NewPages)
 	}
-	if !in.Rehearsal() && how.NeedsFiles() {
+	if !in.Rehearsal() && how.NeedsFiles() && !in.record.SharesFiles {
 		in.climbs = how.Climbs
 		b.fetchFiles(saved, began)
 	}

@@ -162,10 +162,23 @@ func Choose(plan life.Plan, p Profile, now time.Time) Strategy {
 	if p.Swapped && !hot { // Its working set is small, and the rest has a long way to go.
 		s.Memory = Backfill
 	}
+	if SharesFiles(plan) {
+		s.Climbs = false
+	}
 	if !plan.Final {
 		s.older, s.insists = volume.Rehearse, false
 	}
 	return s
+}
+
+// leastShared is the size from which a fork shares its parent's files. Fewer cost less to copy than to ask for.
+const leastShared = 16 << 20
+
+// SharesFiles reports whether the plan is the first start of a fork that is to leave its parent's blocks in one copy
+// for all such forks on the worker, and to take only those that it reads. See journal/forks-share-blocks.md.
+func SharesFiles(plan life.Plan) bool {
+	head := plan.Head
+	return plan.Why == life.Resume && head.Parent != "" && head.Borrowed() && head.Footprint.Files >= leastShared
 }
 
 // Older says what the rebuild does about another worker on this machine that has the actor. locks says that the actor holds one on a file that it may write.

@@ -224,11 +224,11 @@ func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
 	return writeBack(cachePath(s.packs.cache, key))
 }
 
-// StockWhole fetches all of a generation that no head names, such as an image's, to the directory of [Store.WithCache].
-func (ps *Store) StockWhole(ctx context.Context, manifest format.Ref) error {
+// StockSpace fetches all of one space of a generation, and its index, to the directory of [Store.WithCache].
+func (ps *Store) StockSpace(ctx context.Context, manifest format.Ref, name string) error {
 	g, err := ps.Open(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	return ps.NewCache(OnDisk).stock(ctx, slices.Collect(maps.Values(g.Index))...)
+	return ps.NewCache(OnDisk).TopUp(ctx, g, name)
 }
