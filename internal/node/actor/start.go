@@ -132,7 +132,8 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	in.trials.restored = saved.State
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(), "mirrored", in.mirrored,
-		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
+		"index", round(opened.Sub(began)), "volume", round(in.mountedAt.Sub(opened)), "sandbox", round(in.enteredAt.Sub(in.mountedAt)), "network", round(built.Sub(in.enteredAt)),
+		"processes", round(time.Since(built)))
 	in.begin = func(_ context.Context, head heads.Head, from heads.Kept) error { return in.resume(head, from, took) }
 	return b.inheritCommands(from)
 }
