@@ -12,7 +12,7 @@ actors=("$@" sandbox)
 check_engine() {
   delegated "$1" bash -e <<'END' &>"$work/tests-$1.log" || { tail -n 40 "$work/tests-$1.log" && return 1; }
 cd internal/engine
-engine.test -test.run 'SavesProtectedPages|SavesATracedThread'
+engine.test -test.run 'SavesProtectedPages|SavesATracedThread|LeaveColdPages'
 cgroup.test -test.run Swap
 cd nest
 nest.test -test.run 'OnlyAWorkerThatAllowsSandboxes|ADatabaseInATmpfs'

@@ -93,6 +93,8 @@ type Actor struct {
 	Tasks int
 	// Flat keeps the programs in each later sandbox from making their own.
 	Flat bool
+	// Swaps lets the pages of each later engine's sandbox go to swap.
+	Swaps bool
 	// Timeout begins as [Timeout]. A test whose steps take seconds on an idle host raises it.
 	Timeout time.Duration
 	// HostFiles may be replaced before a restore.
@@ -183,6 +185,7 @@ func (a *Actor) Attach() {
 	var err error
 	a.Stage, err = stage.Open(a.hostPath(""), cmp.Or(a.Budget, stage.NewBudget(2<<30)))
 	a.must(err)
+	a.must(a.Sandbox.Cgroup().AllowSwap(a.Swaps))
 	cluster := new(version.Cluster)
 	cluster.Raise(cmp.Or(a.Version, version.Current))
 	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles, Version: cluster})

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
@@ -208,7 +209,9 @@ func (r *Reclaimer) step(ctx context.Context, host Host, m *member) {
 // reclaim stops early once the pressure is below that at which it was ordered.
 func (r *Reclaimer) reclaim(ctx context.Context, m Member, bytes int64, at Pressure) {
 	for ; bytes > 0 && r.Host().Pressure >= at && r.turns.Acquire(ctx, 1) == nil; bytes -= piece {
+		done := priority.GiveWay()
 		err := m.Reclaim(min(bytes, piece))
+		done()
 		if r.turns.Release(1); err != nil {
 			slog.Debug("cannot reclaim an actor's memory", "error", err)
 			return
