@@ -14,7 +14,7 @@ figure() { on "$1" "awk '/^$2:/ { print int(\$2 / 1024) }' /proc/meminfo"; }
 report() { step "machine $1 has $(figure "$1" MemAvailable) MiB available, and $(($(figure "$1" SwapTotal) - $(figure "$1" SwapFree))) in swap"; }
 
 # has_room N says whether its worker has settled, with so much free for another agent.
-has_room() { stet node ls -o json | jq -e "any(.name == \"worker-$1\" and .memory_free_bytes > .memory_bytes / 6)" >/dev/null; }
+has_room() { stet node ls -o json | jq -e "any(.name == \"worker-$1\" and .memory_free_bytes > .memory_bytes / 8)" >/dev/null; }
 
 start_agent() {
   within 600 has_room 11

@@ -81,8 +81,8 @@ func (p Paths) limitSockets(memory int64) error {
 	return nil
 }
 
-// Open returns the existing group at p, and takes back any headroom, swap, boost or throttle that an
-// earlier process left it.
+// Open returns the existing group at p, and takes back any headroom, boost or throttle that an
+// earlier process left it. Swap that it was allowed stays open, as the host may depend on that.
 func Open(p Paths, l Limits) (*Group, error) {
 	g := &Group{paths: p, limits: l}
 	p.weigh(ordinaryWeight)
@@ -90,6 +90,8 @@ func Open(p Paths, l Limits) (*Group, error) {
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}
+	open, _ := readNumber(p.Memory, "memory.swap.max") // A new group has no number there.
+	g.swaps.Store(open > 0)
 	return g, g.settleSwap()
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -19,8 +20,8 @@ import (
 
 const (
 	legacyLimit, legacySumLimit = "memory.limit_in_bytes", "memory.memsw.limit_in_bytes"
-	// statLag is by how much the kernel's statistics may be out.
-	statLag = 8 << 20
+	// statLag is by how much the kernel's statistics may be out, and processorLag what each processor may add to that by its batches.
+	statLag, processorLag = 8 << 20, 256 << 10
 	// mostSwappiness has the kernel take anonymous pages rather than those of files.
 	mostSwappiness = 200
 )
@@ -121,6 +122,13 @@ func (g *Group) overdraftLocked() (excess, resident int64) {
 		return 0, 0
 	}
 	limit := g.limits.Memory + g.limits.Extra + g.headroom
+	count := func() (usage, slots int64) { // These fail only as the group ends.
+		usage, _ = readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
+		if g.paths.Memory == g.paths.Unified {
+			slots, _ = readNumber(g.paths.Memory, "memory.swap.current")
+		}
+		return usage, slots
+	}
 	if g.paths.Memory == g.paths.Unified {
 		if slots, _ := readNumber(g.paths.Memory, "memory.swap.current"); slots == 0 {
 			return 0, 0
@@ -128,10 +136,13 @@ func (g *Group) overdraftLocked() (excess, resident int64) {
 	} else if sum, _ := readNumber(g.paths.Memory, "memory.memsw.usage_in_bytes"); sum <= limit {
 		return 0, 0
 	}
-	stat, _ := readStat(g.paths.Memory) // These fail only as the group ends.
-	usage, _ := readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
-	resident = usage - stat["active_file"] - stat["inactive_file"] - stat["slab_reclaimable"]
-	return max(0, resident-stat["zswap"]+g.swapped(stat)-limit), resident - stat["swapcached"]
+	// Pages move between the readings. The lesser of two counts none of those twice.
+	usage, slots := count()
+	stat, _ := readStat(g.paths.Memory)
+	laterUsage, laterSlots := count()
+	swapped := max(stat["swap"], min(slots, laterSlots)-stat["swapcached"], 0)
+	resident = min(usage, laterUsage) - stat["active_file"] - stat["inactive_file"] - stat["slab_reclaimable"]
+	return max(0, resident-stat["zswap"]+swapped-limit), resident - stat["swapcached"]
 }
 
 // CheckFit returns an error if reading the group's pages back from swap would take it over its limit.
@@ -153,7 +164,7 @@ func (g *Group) EnforceLimit() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	excess, resident := g.overdraftLocked()
-	if min(excess, resident) <= statLag {
+	if excess <= statLag+int64(runtime.NumCPU())*processorLag || resident <= statLag {
 		return nil
 	}
 	open, err := readNumber(g.paths.Memory, "memory.swap.max")
