@@ -99,6 +99,9 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 	if c.stocked && !c.cache.Provisional().Follows(head) {
 		c.memory.update(ctx, saved, head.Spec.Memory)
 	}
+	if !endsRound && err == nil && saved.Manifest.Footprint.MostlySwapped() {
+		s.Wave.AwaitBackfills(ctx)
+	}
 	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
 		s.Wave.AwaitTurn(ctx, id)
 	}

@@ -21,7 +21,8 @@ func (w *Wave) Demand(id string, s Strategy) *engine.Demand {
 		return nil
 	}
 	if s.Memory == Backfill {
-		return &engine.Demand{Least: 32 << 20, Turn: w.backfillTurn, WorkingSet: w.ranked(workingSetDelay), Bulk: w.backfill, Ended: func(error) {}}
+		w.backlog.Add(1)
+		return &engine.Demand{Least: 32 << 20, Turn: w.backfillTurn, WorkingSet: w.ranked(workingSetDelay), Bulk: w.backfill, Ended: func(error) { w.backlog.Add(-1) }}
 	}
 	if !w.onDemand.TryAcquire(1) {
 		return nil

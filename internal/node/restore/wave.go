@@ -31,6 +31,8 @@ const (
 type Wave struct {
 	urgent    atomic.Int32
 	backfills *semaphore.Weighted
+	// backlog counts the backfills that run or wait.
+	backlog atomic.Int32
 	// Of those that have a turn, so few decode at once that a processor is left for faults, swaps and pauses.
 	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
 	turns, decoders turns
@@ -91,6 +93,15 @@ func (w *Wave) Blackout() (rebuilt func()) { return w.arrivals.blackout() }
 
 // AwaitTurn ends a round of an actor's move once no other actor is in its blackout, or about to be.
 func (w *Wave) AwaitTurn(ctx context.Context, id string) { w.arrivals.awaitTurn(ctx, id) }
+
+// AwaitBackfills returns once at most one backfill is left, or after longestBacklog. An actor is not saved until its
+// backfill is over, so a move that will add one should not outrun them.
+func (w *Wave) AwaitBackfills(ctx context.Context) {
+	const longestBacklog = 30 * time.Second
+	for began := time.Now(); w.backlog.Load() > 1 && time.Since(began) < longestBacklog && ctx.Err() == nil; {
+		_ = timers.Sleep(ctx, 20*time.Millisecond)
+	}
+}
 
 // backfillTurn is the [engine.Demand.Turn] of an idle actor.
 func (w *Wave) backfillTurn(ctx context.Context) (done func()) {

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/node/life"
+
 	"github.com/stet-run/stet/internal/base/page"
 )
 
@@ -35,6 +37,19 @@ func TestLoadsLeaveAProcessorUnlessTheyWaitForADisk(t *testing.T) {
 			if page.AwaitProcessor(ctx); time.Since(began) != want {
 				t.Errorf("decoder %d began after %v", i+1, time.Since(began))
 			}
+		}
+	})
+}
+
+func TestAMoveOfASwappedActorWaitsForTheBackfillsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := NewWave(), time.Now()
+		how := Choose(life.Plan{Why: life.Move}, Profile{Swapped: true}, began)
+		first := w.Demand("a", how)
+		w.Demand("b", how)
+		time.AfterFunc(time.Second, func() { first.Ended(nil) })
+		if w.AwaitBackfills(t.Context()); time.Since(began).Round(time.Second) != time.Second {
+			t.Errorf("it waited %v", time.Since(began))
 		}
 	})
 }
