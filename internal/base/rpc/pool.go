@@ -132,9 +132,22 @@ func (p *Pool) drop() {
 	defer p.mu.Unlock()
 	p.dropped = true
 	for _, l := range p.links {
-		for _, conn := range l.conns {
-			go conn.Close() // It may wait for a peer that is gone.
-		}
+		l.hangUp()
+	}
+}
+
+// HangUp closes the connections to an address, as a ping without an answer would.
+func (p *Pool) HangUp(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.links[address]; l != nil {
+		l.hangUp()
+	}
+}
+
+func (l *link) hangUp() {
+	for _, conn := range l.conns {
+		go conn.Close() // It may wait for a peer that is gone.
 	}
 }
 

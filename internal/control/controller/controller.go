@@ -130,7 +130,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	keys := keyring.NewCluster(config.Keys...)
 	repo, clients := snapshot.NewRepo(store).WithKeys(keys), peer.New(config.Identity)
 	defer clients.Close()
-	logs := &http.Client{Transport: rpc.NewNarrowPool(config.Identity, pki.Worker)}
+	logs := rpc.NewNarrowPool(config.Identity, pki.Worker)
 	defer logs.CloseIdleConnections()
 	db := index.New(index.Config{
 		Name: config.Name, Dir: config.Dir, Advertise: config.Advertise, Controllers: config.Controllers, Client: clients.Controllers,
@@ -138,7 +138,10 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	})
 	link, voter := front.NewLink(clients.Controllers, db.Ready), front.NewVoter(config.Name, config.Advertise)
 	revocations := revocation.Lists{Store: store, Identity: config.Identity}
-	streams := proxy.New(proxy.Config{Leader: link, Workers: clients.Workers, Logs: logs, Repo: repo, Tenant: caller.Tenant, Qualify: front.Qualify})
+	streams := proxy.New(proxy.Config{
+		Leader: link, Workers: clients.Workers, Logs: &http.Client{Transport: logs}, Repo: repo, Tenant: caller.Tenant, Qualify: front.Qualify,
+		HangUp: func(address string) { clients.HangUp(address); logs.HangUp(address) },
+	})
 	shared := keyring.SharedSecret(config.Store.SecretKey, config.Keys)
 	handler := front.Handler(front.Config{
 		Link: link, Proxy: streams, Voter: voter, Repo: repo, Revoked: revocations, Reach: peer.Prober{Clients: clients, Store: store},

@@ -17,6 +17,7 @@ type Clients struct {
 
 	workers   sync.Map // From an address to its WorkerServiceClient.
 	undialled chan string
+	pool      *rpc.Pool // That of Workers.
 }
 
 // New returns clients that show a controller's certificate.
@@ -29,7 +30,7 @@ func New(identity *pki.Identity) *Clients {
 		default: // It fails again if it matters.
 		}
 	}
-	c.Workers = &http.Client{Transport: pool}
+	c.Workers, c.pool = &http.Client{Transport: pool}, pool
 	return c
 }
 
@@ -44,6 +45,9 @@ func (c *Clients) Worker(address string) api.WorkerServiceClient {
 
 // Undialled gives the addresses of workers that a dial has just failed for.
 func (c *Clients) Undialled() <-chan string { return c.undialled }
+
+// HangUp fails the calls that are under way at a worker.
+func (c *Clients) HangUp(address string) { c.pool.HangUp(address) }
 
 // Close closes the idle connections.
 func (c *Clients) Close() {

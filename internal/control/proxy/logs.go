@@ -56,6 +56,7 @@ func (s *Proxy) records(ctx context.Context, req *v1.LogsRequest, stream *connec
 			var over bool
 			failingSince = time.Time{}
 			over, err = p.attempt(ctx, func() error {
+				defer s.watch(at)()
 				worker := stetv1connect.NewWorkerServiceClient(s.config.Logs, "https://"+at.Address)
 				return relayLog(ctx, method, worker, &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
 			})

@@ -27,6 +27,8 @@ type Config struct {
 	Leader Leader
 	// Workers is the client of that role. Logs is another, which holds less for a reader that has stalled.
 	Workers, Logs *http.Client
+	// HangUp fails the requests that those have under way at an address.
+	HangUp func(address string)
 	// Repo has the logs of actors that do not run.
 	Repo *snapshot.Repo
 	// Tenant returns that of a call's caller.
@@ -39,6 +41,7 @@ type Config struct {
 type Proxy struct {
 	config   Config
 	listings listings
+	vigil    vigil
 	// opening has a place for each call that reads the index of a saved generation.
 	opening fair.Places
 }

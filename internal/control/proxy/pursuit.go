@@ -77,7 +77,10 @@ func (s *Proxy) throughSuspensions(ctx context.Context, name *string, underWay f
 		case err != nil:
 		case rest == "":
 			*name, to = at.Id, route{at.Address, cmp.Or(to.epoch, at.Epoch)}
-			over, err = p.attempt(ctx, func() error { return try(to) })
+			over, err = p.attempt(ctx, func() error {
+				defer s.watch(at)()
+				return try(to)
+			})
 		case rest == request.Suspended && underWay():
 			err = timers.Sleep(ctx, restPoll)
 		default:
