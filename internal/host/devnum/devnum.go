@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -57,32 +58,29 @@ type Set struct {
 //
 // User names whoever keeps its own actors' slots apart. A number that another has just given up is taken only if it is wanted.
 func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
-	return choose(wanted, user, func(s *Set, got []uint64) { s.takeOthers(got, slot) })
+	return choose(wanted, user, func(s *Set, got []uint64) error { return s.takeOthers(got, slot) })
 }
 
 // Take is like [Choose], but takes no others.
 func Take(wanted []uint64) (*Set, []uint64, error) {
-	return choose(wanted, "", func(*Set, []uint64) {})
+	return choose(wanted, "", func(*Set, []uint64) error { return nil })
 }
 
-func choose(wanted []uint64, user string, fill func(s *Set, got []uint64)) (*Set, []uint64, error) {
+func choose(wanted []uint64, user string, fill func(s *Set, got []uint64) error) (*Set, []uint64, error) {
 	p, err := findPool(dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	s, got := &Set{p, map[uint64]*os.File{}, user}, make([]uint64, len(wanted))
-	err = p.inside(func() error {
-		if s.take(wanted, got) {
-			return nil
-		}
-		return errMissing
-	})
-	if errors.Is(err, errMissing) {
+	all, err := s.take(wanted, got)
+	if err == nil && !all {
 		// It may have come free just now. The lock waits for whoever is plugging it.
 		err = locked(unix.LOCK_EX, p.refill)
 	}
 	if err == nil && slices.Contains(got, 0) {
-		err = p.inside(func() error { s.take(wanted, got); fill(s, got); return nil })
+		if _, err = s.take(wanted, got); err == nil {
+			err = fill(s, got)
+		}
 	}
 	if err != nil {
 		s.Close()
@@ -94,24 +92,37 @@ func choose(wanted []uint64, user string, fill func(s *Set, got []uint64)) (*Set
 var errMissing = errors.New("a number is not in the pool")
 
 // take fills the gaps in got from wanted, and reports whether it found all that it looked for.
-func (s *Set) take(wanted, got []uint64) (all bool) {
-	all = true
+// To detach a plug waits for every processor, and one such wait serves all that are detached side by side.
+func (s *Set) take(wanted, got []uint64) (all bool, _ error) {
+	plugs := make([]*os.File, len(wanted))
+	var group errgroup.Group
+	group.SetLimit(2 * run)
 	for i, dev := range wanted {
 		if got[i] != 0 || dev == 0 {
 			continue
 		}
-		if plug, err := detach(dev); err == nil {
-			got[i], s.plugs[dev] = dev, plug
-			_ = os.WriteFile(userPath(dev), []byte(s.user), 0o600) // Without it, the number is only not kept.
-		} else {
-			all = false
-		}
+		group.Go(func() error {
+			return s.pool.inside(func() error {
+				if plugs[i], _ = detach(dev); plugs[i] != nil { // Otherwise it is in use.
+					_ = os.WriteFile(userPath(dev), []byte(s.user), 0o600) // Without it, the number is only not kept.
+				}
+				return nil
+			})
+		})
 	}
-	return all
+	err := group.Wait()
+	all = true
+	for i, dev := range wanted {
+		if plugs[i] != nil {
+			got[i], s.plugs[dev] = dev, plugs[i]
+		}
+		all = all && (got[i] != 0 || dev == 0)
+	}
+	return all, err
 }
 
 // takeOthers fills the gaps in got, and leaves other slots alone. It keeps spare numbers side by side, so that two actors rarely have any in common.
-func (s *Set) takeOthers(got []uint64, slot int) {
+func (s *Set) takeOthers(got []uint64, slot int) error {
 	const tries = 64
 	wanted := make([]uint64, len(got))
 	start, count := first+run*slot, min(run, len(got))
@@ -119,14 +130,20 @@ func (s *Set) takeOthers(got []uint64, slot int) {
 		for i := range count {
 			wanted[i] = unix.Mkdev(0, uint32(start+i))
 		}
-		if try >= tries/2 || !slices.ContainsFunc(wanted[:count], s.keptForAnother) {
-			s.take(wanted, got)
+		kept := false
+		err := s.pool.inside(func() error {
+			kept = try < tries/2 && slices.ContainsFunc(wanted[:count], s.keptForAnother)
+			return nil
+		})
+		if err == nil && !kept {
+			_, err = s.take(wanted, got)
 		}
-		if !slices.Contains(got, 0) {
-			return
+		if err != nil || !slices.Contains(got, 0) {
+			return err
 		}
 		start, count = spare+run*rand.N((drawn-spare)/run), len(got)
 	}
+	return nil
 }
 
 // userPath is the file in the pool that names who last took dev.
@@ -176,7 +193,8 @@ func (s *Set) Make(dev uint64, mount func(release func()) (uint64, error), unmou
 		if err := errors.Join(unmount(), reclaim([]uint64{dev}, s.pool.plug)); err != nil {
 			return err
 		}
-		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {
+		var err error
+		if have, err = s.take([]uint64{dev}, []uint64{0}); err != nil {
 			return err
 		}
 	}
