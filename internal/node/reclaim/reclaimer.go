@@ -41,12 +41,30 @@ type Member interface {
 	Spare(on bool)
 }
 
-// A member belongs to Run's goroutine, but for reclaiming.
 type member struct {
 	Member
-	policy     Policy
-	order      Order
+	policy     Policy // It belongs to Run's goroutine.
 	reclaiming atomic.Bool
+
+	mu    sync.Mutex // guards the rest
+	order Order
+	left  bool
+}
+
+// obey applies what changes with an order. After the last, it takes no other.
+func (m *member) obey(order Order, last bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.left {
+		return
+	}
+	if order.Brake != m.order.Brake {
+		m.Brake(order.Brake)
+	}
+	if order.Spare != m.order.Spare {
+		m.Spare(order.Spare)
+	}
+	m.order, m.left = order, last
 }
 
 // A Reclaimer looks after one worker's actors. Goroutines may share it. A nil one does nothing.
@@ -82,8 +100,7 @@ func (r *Reclaimer) Add(ctx context.Context, instance Member) error {
 		r.mu.Lock()
 		delete(r.members, m)
 		r.mu.Unlock()
-		instance.Brake(false) // It may run on without this worker.
-		instance.Spare(false)
+		m.obey(Order{}, true) // It may run on without this worker.
 	})
 	return instance.AllowSwap(r.Host().Swaps)
 }
@@ -192,13 +209,7 @@ func (r *Reclaimer) step(ctx context.Context, host Host, m *member) {
 		return
 	}
 	order := m.policy.Step(host, Sample{Resident: has, At: time.Now(), CPU: cpu, CutAt: m.CutAt()})
-	if order.Brake != m.order.Brake {
-		m.Brake(order.Brake)
-	}
-	if order.Spare != m.order.Spare {
-		m.Spare(order.Spare)
-	}
-	if m.order = order; order.Reclaim > 0 && !m.reclaiming.Swap(true) {
+	if m.obey(order, false); order.Reclaim > 0 && !m.reclaiming.Swap(true) {
 		go func() {
 			defer m.reclaiming.Store(false)
 			r.reclaim(ctx, m, order.Reclaim, host.Pressure)
