@@ -191,7 +191,9 @@ func (g *guarded) urge(ctx context.Context, v holdView) error {
 	var cut sync.WaitGroup
 	cut.Go(func() {
 		defer stop()
-		if g.actor.Protect(waiting, moment) != nil {
+		if err := g.actor.Protect(waiting, moment); errors.Is(err, context.Canceled) {
+			outcome = "ended"
+		} else if err != nil {
 			outcome = "failed"
 		}
 	})

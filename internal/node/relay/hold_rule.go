@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"time"
 )
@@ -18,6 +17,8 @@ const (
 	pause = 200 * time.Millisecond
 	// A longPause of a server may be for want of credit, however little it has sent.
 	longPause = time.Second
+	// Once a client has been seen to wait for what looks like acknowledgments, those count as requests for awaitedFor.
+	awaitedFor = 20 * time.Second
 	// Acknowledgments wait up to ackPatience for a routine cut, and are looked at in each ackStep.
 	ackPatience, ackStep = 4 * time.Second, 100 * time.Millisecond
 	// Input is a download from downloadRate bytes a second on. The next acknowledgments then pass for downloadFor.
@@ -136,8 +137,8 @@ type holdRule struct {
 	released holdView
 	// requested is when a request was last seen, and downloading until when acknowledgments pass.
 	requested, downloading time.Time
-	// credit, unless 0, is most of the input that came before the last longPause. The client's window may be no larger.
-	credit uint64
+	// stalled is when acknowledgments last waited for a silent server. Until awaited, they wait for no routine cut.
+	stalled, awaited time.Time
 }
 
 // next decides on the bytes that wait. The time is for linger.
@@ -153,6 +154,10 @@ func (r *holdRule) next(v holdView) (holdAction, time.Time) {
 		return letGo, time.Time{}
 	case acks:
 		return r.nextForAcks(v)
+	}
+	const emptyFrame = recordHeader + frameHeader + addedInTLS13 // Such as the answer to a server's settings.
+	if size := v.written - r.released.written; size > emptyFrame && size < leastRequest && v.now.Sub(v.heard) < pause && v.now.Sub(r.requested) >= pause {
+		r.awaited = v.now.Add(awaitedFor) // It sends small messages during a reply, and the next may have the size of an update.
 	}
 	r.requested = v.now
 	if due := r.grown.now.Add(gather); v.now.Before(due) && v.now.Sub(r.first.now) < 10*gather {
@@ -174,11 +179,15 @@ func (r *holdRule) nextForAcks(v holdView) (holdAction, time.Time) {
 	doubtful := r.first.now.Sub(r.first.heard) >= pause || r.first.now.Sub(r.requested) < pause
 	// A client that acknowledges seldom does so at half of its window.
 	nearLimit := v.input-r.grown.input >= leastCredit*3/4
-	if v.now.Sub(v.heard) >= longPause {
-		r.credit = min(input*3/4+1, leastCredit)
+	if r.stalled.Equal(r.released.now) && input > 0 && r.first.now.Sub(r.stalled) < pause { // The server was waiting for the last ones.
+		r.awaited = v.now.Add(awaitedFor)
 	}
-	stalled := v.now.Sub(v.heard) >= pause && (input >= cmp.Or(r.credit, leastCredit) || v.input == r.first.input)
-	if doubtful || nearLimit || stalled || v.now.Sub(r.first.now) >= ackPatience {
+	silence := v.now.Sub(v.heard)
+	stalled := silence >= longPause || silence >= pause && (input >= leastCredit || v.input == r.first.input)
+	if stalled {
+		r.stalled = v.now
+	}
+	if doubtful || nearLimit || stalled || v.now.Before(r.awaited) || v.now.Sub(r.first.now) >= ackPatience {
 		return urge, time.Time{}
 	}
 	return linger, v.now.Add(ackStep)

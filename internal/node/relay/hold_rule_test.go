@@ -103,8 +103,21 @@ func TestAcknowledgmentsRideOnRoutineCutsAndNeverStarveTheServer(t *testing.T) {
 
 func TestASmallWindowWaitsForNoRoutineCut(t *testing.T) {
 	p := http2Reply{rate: 100_000, window: 16 << 10, batch: 6 << 10}
-	if p.play(); p.starved > 40*time.Second || p.longest > time.Second {
+	if p.play(); p.starved > 4*time.Second || p.longest > time.Second {
 		t.Errorf("the server has had no credit for %v of a minute, and for %v at a time", p.starved, p.longest)
+	}
+}
+
+func TestAClientThatSendsSmallMessagesDuringAReplyWaitsForNoRoutineCut(t *testing.T) {
+	var rule holdRule
+	v := holdView{now: time.Unix(1, 0), written: 45}
+	v.heard = v.now
+	rule.next(v)
+	rule.release(v)
+	v.now = v.now.Add(time.Second)
+	v.heard, v.kind, v.written, v.input = v.now, acks, v.written+39, 5000
+	if action, _ := rule.next(v); action != urge {
+		t.Errorf("its next message gets the action %d", action)
 	}
 }
 
