@@ -15,11 +15,16 @@ import (
 const Draft = ".new"
 
 // Save replaces the file at path with state, as JSON.
-func Save(path string, state any) error { return save(path, state, 0) }
+func Save(path string, state any) error { return save(path, state, 0, os.Rename) }
+
+// SaveUntilReboot is [Save] for a caller that must not wait for a busy disk. A power loss is likely to empty the file.
+//
+// Ext4 begins to write a file that is renamed over another, and the next such rename waits for that write.
+func SaveUntilReboot(path string, state any) error { return save(path, state, 0, replaceUnwritten) }
 
 // Keep is [Save] for what must outlive a power loss.
 func Keep(path string, state any) error {
-	if err := save(path, state, os.O_SYNC); err != nil {
+	if err := save(path, state, os.O_SYNC, os.Rename); err != nil {
 		return err
 	}
 	dir, err := os.Open(filepath.Dir(path))
@@ -29,7 +34,7 @@ func Keep(path string, state any) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func save(path string, state any, flag int) error {
+func save(path string, state any, flag int, replace func(draft, path string) error) error {
 	data, err := json.Marshal(state)
 	if err != nil {
 		return err
@@ -42,7 +47,7 @@ func save(path string, state any, flag int) error {
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(path+Draft, path)
+	return replace(path+Draft, path)
 }
 
 // Load reads the file at path. It gives [fs.ErrNotExist] also for one that a power loss has emptied.

@@ -21,7 +21,7 @@ const (
 
 // LeaveNote keeps a value of the caller's, as JSON, for whoever attaches later. It goes with the sandbox.
 func (s *Sandbox) LeaveNote(topic Topic, note any) error {
-	return statefile.Save(filepath.Join(s.dir, string(topic)), note)
+	return statefile.SaveUntilReboot(filepath.Join(s.dir, string(topic)), note)
 }
 
 // ReadNote returns what [Sandbox.LeaveNote] has kept, or the zero value.

@@ -34,7 +34,9 @@ type state struct {
 	Rehearsal bool `json:",omitempty"`
 }
 
-func (st *state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }
+func (st *state) save(dir string) error {
+	return statefile.SaveUntilReboot(filepath.Join(dir, stateFile), st)
+}
 
 // loadState returns the zero state if there is none.
 func loadState(dir string) (state, error) {

@@ -39,7 +39,9 @@ type unlinked struct {
 }
 
 // noteNoUnlinked begins the record of a volume that has just been mounted. Without it the next restore only takes longer.
-func noteNoUnlinked(dir string) { _ = statefile.Save(filepath.Join(dir, unlinkedFile), []uint64{}) }
+func noteNoUnlinked(dir string) {
+	_ = statefile.SaveUntilReboot(filepath.Join(dir, unlinkedFile), []uint64{})
+}
 
 func (u *unlinked) load(dir string, loop int) error {
 	u.path = filepath.Join(dir, unlinkedFile)
@@ -76,7 +78,7 @@ func (u *unlinked) update(written page.Ranges, data io.ReaderAt) error {
 	if err != nil || maps.Equal(now, u.inodes) {
 		return err
 	}
-	if statefile.Save(u.path, slices.Sorted(maps.Keys(now))) != nil { // The host's disk may be full.
+	if statefile.SaveUntilReboot(u.path, slices.Sorted(maps.Keys(now))) != nil { // The host's disk may be full.
 		if err := os.RemoveAll(u.path); err != nil {
 			return err
 		}

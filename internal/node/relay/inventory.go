@@ -82,7 +82,7 @@ func (h *holder) saveInventory() {
 	if !stale && !refused {
 		return
 	}
-	err := statefile.Save(filepath.Join(h.dir.Name(), inventoryFile), stakes)
+	err := statefile.SaveUntilReboot(filepath.Join(h.dir.Name(), inventoryFile), stakes)
 	if err != nil && !refused {
 		slog.Warn("a loss of held connections would go unnoticed", "error", err)
 	}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package statefile
+
+import "os"
+
+var replaceUnwritten = os.Rename
