@@ -32,7 +32,9 @@ type state struct {
 	HostLayers          map[string]int `json:",omitempty"`
 }
 
-func (st state) save(dir string) error { return statefile.SaveUntilReboot(filepath.Join(dir, stateFile), st) }
+func (st state) save(dir string) error {
+	return statefile.SaveUntilReboot(filepath.Join(dir, stateFile), st)
+}
 
 func loadState(dir string) (state, error) {
 	return statefile.Load[state](filepath.Join(dir, stateFile))

@@ -90,7 +90,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return err
 	}
 	opened := time.Now()
-	how := restore.Choose(plan, restore.ProfileOf(saved), wallclock.Now())
+	how := restore.Choose(plan, restore.ProfileOf(saved, plan.Head.Kept), wallclock.Now())
 	if how.Start == restore.FilesOnly {
 		return b.browse(ctx, plan, how, saved, helpers)
 	}

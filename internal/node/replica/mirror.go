@@ -99,7 +99,7 @@ func (s *Set) updateMirror(c *Copy) error {
 		return nil
 	}
 	g, err := c.cache.Latest(ctx)
-	if g == nil || m.blocks == nil && !restore.ProfileOf(g).WantsMirror(hot) {
+	if g == nil || m.blocks == nil && !restore.ProfileOf(g, nil).WantsMirror(hot) {
 		return err
 	}
 	files := g.Space(volume.Space)

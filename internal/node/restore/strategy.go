@@ -32,9 +32,21 @@ type Profile struct {
 	Swapped bool
 }
 
-// ProfileOf walks the index of a generation.
-func ProfileOf(g *packstore.Generation) Profile {
-	return Profile{RecentMemory: g.Recent("mem/"), RecentFiles: g.Recent(volume.Space), Files: g.Space(volume.Space).Present().Len(), Swapped: g.Manifest.Footprint.MostlySwapped()}
+// ProfileOf walks the index of a generation. Kept has earlier ones, as far as they are known.
+func ProfileOf(g *packstore.Generation, kept []heads.Kept) Profile {
+	return Profile{RecentMemory: g.Recent("mem/", lastStale(kept, g.Manifest.CutAt)), RecentFiles: g.Recent(volume.Space, 0), Files: g.Space(volume.Space).Present().Len(), Swapped: g.Manifest.Footprint.MostlySwapped()}
+}
+
+// lastStale returns the newest generation that says nothing of an actor's pace at a cut, or 0.
+// One that changes nothing makes no generations, so its last few may reach back to its last burst, or to its start.
+func lastStale(kept []heads.Kept, cutAt time.Time) (generation uint64) {
+	const lately = 30 * time.Second
+	for _, k := range kept {
+		if cutAt.Sub(k.CutAt) > lately {
+			generation = k.Generation
+		}
+	}
+	return generation
 }
 
 // NeedsFiles reports whether the actor was so busy with its files that it had better have them all.

@@ -1,12 +1,15 @@
 package restore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 // The last generations of one that ticks span 40 s, and hold more change than an idle one's.
@@ -27,6 +30,24 @@ func TestAnActorIsJudgedIdleByItsLatestCadence(t *testing.T) {
 		}
 		if got := cadence(h); got != c.want {
 			t.Errorf("cuts %d ms apart have a cadence of %d s, want %d", c.gapsMs, got, c.want)
+		}
+	}
+}
+
+func TestWhatAnActorWroteBeforeItRestedIsNotRecent(t *testing.T) {
+	began, index := time.Now(), format.Index{}
+	g := &packstore.Generation{Manifest: format.Manifest{Generation: 3, Packs: map[string]format.PackInfo{}}, Index: index}
+	var kept []heads.Kept
+	for i, size := range []uint64{1 << 30, 8192, 4096} {
+		key, generation := fmt.Sprint(i), uint64(i+1)
+		frame := &format.Frame{Ref: format.Ref{Key: key, Length: 1}}
+		index["mem/"+key], g.Manifest.Packs[key] = format.Extents{{Range: page.Range{End: size}, Frame: frame}}, format.PackInfo{Generation: generation}
+		kept = append(kept, heads.Kept{Generation: generation, CutAt: began.Add(time.Duration(i) * 10 * time.Second)})
+	}
+	for after, want := range map[time.Duration]uint64{25 * time.Second: 1<<30 + 12288, 35 * time.Second: 12288, time.Hour: 4096} {
+		g.Manifest.CutAt = began.Add(after)
+		if got := ProfileOf(g, kept[:2]).RecentMemory; got != want {
+			t.Errorf("%v after its burst %d bytes are recent, want %d", after, got, want)
 		}
 	}
 }

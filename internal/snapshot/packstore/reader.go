@@ -234,11 +234,14 @@ func (ps *Store) unpack(s format.Extents, span []byte, put func([]byte, uint64) 
 }
 
 // Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
-// It tells a hot actor from a typical one, and that from an idle one.
-func (g *Generation) Recent(prefix string) (size uint64) {
+// It tells a hot actor from a typical one, and that from an idle one. The generations up to stale do not count.
+func (g *Generation) Recent(prefix string, stale uint64) (size uint64) {
+	counts := func(pack format.PackInfo) bool {
+		return g.Manifest.IsRecent(pack) && (stale == 0 || pack.Generation > stale)
+	}
 	for name := range g.Index {
 		if strings.HasPrefix(strings.TrimPrefix(name, format.PatchPrefix), prefix) {
-			size += g.recent(name).Len()
+			size += g.storedIn(name, counts).Len()
 		}
 	}
 	return size
