@@ -48,7 +48,7 @@ func awaitHeader(c *localtest.Cluster, server *injecttest.Server, name, want str
 	c.Eventually(func() error {
 		out, err := c.Try("exec", name, "--", "curl", "-sSk", "https://api.example/"+name)
 		if got := server.Take("api.example/" + name); !slices.Equal(got, []string{want}) {
-			return fmt.Errorf("%s has sent %q, want %q; it got %q and %v", name, got, want, out, err)
+			return fmt.Errorf("%s has sent %q, want %q; it got %q and %w", name, got, want, out, err)
 		}
 		return nil
 	})
