@@ -38,7 +38,12 @@ An image had no keys, because it belongs to no actor. A template's image now has
 ## Cold starts
 
 E2B snapshots the start command's processes. Copies of those repeat Node's `randomUUID`, which was not mended here. So each actor runs the command afresh.
-That hurts where readiness is a fixed wait: E2B's packages turn a Dockerfile's `CMD` into one of 20 s. A warm template on request is not built. It needs a suspended actor that counts as stored bytes only.
+That hurts where readiness is a fixed wait: E2B's packages turn a Dockerfile's `CMD` into one of 20 s.
+
+With `--warm` the build forks its ready actor, suspended, and `run` forks that. An export in the template's record would have needed no hidden actor, but each start would have copied all its memory, and shared none.
+A suspended actor takes no memory, but resumptions are never refused. So one that is left out of the memory quota must be out of its tenant's reach, and no token can name it. It still counts as an actor, which bounds the index.
+Its name comes of the image and the limits, so an unchanged build finds it again. Whatever changes a tag then removes those that no tag names.
+With a start command of 2 s, `run` took 2.4 to 2.5 s afresh and 0.26 to 0.35 s warm, in three runs each at a load of about 100. An unchanged warm build took 0.12 s. One such build outlived a restart of all controllers.
 
 ## Figures
 

@@ -31,12 +31,13 @@ type templateReport struct {
 	SizeBytes   int64     `json:"size_bytes"`
 	StoredBytes int64     `json:"stored_bytes"`
 	Created     time.Time `json:"created"`
+	Warm        bool      `json:"warm,omitempty"`
 }
 
 func reportTemplates(all ...*v1.Template) []templateReport {
 	list := []templateReport{}
 	for _, t := range all {
-		list = append(list, templateReport{t.Template, t.Tag, t.Image, t.SizeBytes, t.StoredBytes, t.Created.AsTime()})
+		list = append(list, templateReport{t.Template, t.Tag, t.Image, t.SizeBytes, t.StoredBytes, t.Created.AsTime(), t.Warm != ""})
 	}
 	return list
 }
@@ -141,6 +142,8 @@ func (a *app) templateBuild() *cobra.Command {
 	f.BoolVar(&req.NoCache, "no-cache", false, "run every step again")
 	f.StringVar(&req.Start, "start", "", "a shell `command` that each new actor runs in the background")
 	f.StringVar(&req.Ready, "ready", "", "a shell `command` that succeeds once a new actor is ready")
+	// BuildRequest.warm says what this gains, and why it is off.
+	f.BoolVar(&req.Warm, "warm", false, "let new actors begin with the started processes, and the random numbers that those have drawn")
 	f.Var(&memory, "memory", "limit of memory, for the build and by default for the template's actors")
 	f.Float64Var(&req.Cpus, "cpus", 0, "limit of processor time, likewise")
 	f.Var(&disk, "disk", "size of the build's disk")

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -202,5 +203,53 @@ func TestATemplateStartsReadyAndAFailedBuildChangesNothing(t *testing.T) {
 	}
 	if len(ids) != 2 {
 		t.Errorf("two actors have started with %v", ids)
+	}
+}
+
+func TestAWarmTemplatesActorsBeginWithItsProcesses(t *testing.T) {
+	t.Parallel()
+	admin := localtest.Start(t, "--workers", "1")
+	c, from := admin.Tenant("acme"), "FROM "+toolsInARegistry(t)+"\n"
+	admin.Run("quota", "set", "acme", "--memory", "700MiB") // That holds two actors, and not the warm one as a third.
+	build := func(steps string) []string {
+		const start = `id=$(cat /proc/sys/kernel/random/uuid); : >/ready; until test -e /ask; do sleep 0.05; done; echo $id >/draft; cat /draft >/id; sleep infinity`
+		dir := writeFiles(t, t.TempDir(), map[string]string{"Dockerfile": from + steps})
+		return []string{"-t", "t", "--memory", "256MiB", "--warm", "--start", start, "--ready", "test -e /ready", dir}
+	}
+	warmActors := func() []string {
+		return regexp.MustCompile(`stet-warm\.\w+`).FindAllString(admin.Run("ls"), -1)
+	}
+	idOf := func(name string, flags ...string) string {
+		c.Run(append([]string{"run", "--name", name, "--template", "t"}, flags...)...)
+		return c.Run("exec", name, "--", "sh", "-c", ": >/ask; until test -s /id; do sleep 0.05; done; cat /id")
+	}
+	fails(t, c, "no CMD", append([]string{"template", "build"}, build("CMD sleep infinity")...)...)
+	buildTemplate(t, c, build("")...)
+	first := warmActors()
+	buildTemplate(t, c, build("")...)
+	if again := warmActors(); len(first) != 1 || !slices.Equal(again, first) {
+		t.Fatalf("the warm actors are %q, and after the same build %q", first, again)
+	}
+	expectOutput(t, c, "[]", "ls", "-o", "json")
+	fails(t, c, "kept for warm templates", "resume", first[0])
+	shared := idOf("a")
+	if idOf("b") != shared {
+		t.Error("two actors have not begun with the same process")
+	}
+	c.Run("rm", "b")
+	if idOf("b", "--", "sleep", "infinity") == shared {
+		t.Error("an actor with a command has not started afresh")
+	}
+	c.Run("rm", "b")
+
+	buildTemplate(t, c, build("ENV A=1")...)
+	if next := warmActors(); len(next) != 1 || next[0] == first[0] || idOf("b") == shared {
+		t.Errorf("after another build the warm actors are %q, or the old process is used", next)
+	}
+	c.Run("template", "rm", "t")
+	c.Run("suspend", "a")
+	c.Run("resume", "a")
+	if left := warmActors(); len(left) > 0 || c.Run("exec", "a", "--", "cat", "/id") != shared {
+		t.Errorf("the removal has left %q, or harmed an actor", left)
 	}
 }

@@ -39,8 +39,10 @@ type Template struct {
 	MemoryBytes int64   `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Cpus        float64 `protobuf:"fixed64,9,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Set if a step has chosen them.
-	User          string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
-	Dir           string `protobuf:"bytes,11,opt,name=dir,proto3" json:"dir,omitempty"`
+	User string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
+	Dir  string `protobuf:"bytes,11,opt,name=dir,proto3" json:"dir,omitempty"`
+	// If it is warm, the suspended actor that has its processes. No token can name that one.
+	Warm          string `protobuf:"bytes,12,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Template) GetUser() string {
 func (x *Template) GetDir() string {
 	if x != nil {
 		return x.Dir
+	}
+	return ""
+}
+
+func (x *Template) GetWarm() string {
+	if x != nil {
+		return x.Warm
 	}
 	return ""
 }
@@ -381,6 +390,9 @@ type BuildRequest struct {
 	// Shell commands. Each new actor runs the first in the background, and counts as started once the second succeeds.
 	Start string `protobuf:"bytes,12,opt,name=start,proto3" json:"start,omitempty"`
 	Ready string `protobuf:"bytes,13,opt,name=ready,proto3" json:"ready,omitempty"`
+	// New actors begin with the processes as they were once ready. It saves them the start, and is off because they
+	// then share the random numbers that those have drawn ahead. Set it for a slow start. See journal/template-builds.md.
+	Warm bool `protobuf:"varint,18,opt,name=warm,proto3" json:"warm,omitempty"`
 	// The limits of the build's actor. The first two are also the template's.
 	MemoryBytes   int64     `protobuf:"varint,14,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Cpus          float64   `protobuf:"fixed64,15,opt,name=cpus,proto3" json:"cpus,omitempty"`
@@ -509,6 +521,13 @@ func (x *BuildRequest) GetReady() string {
 		return x.Ready
 	}
 	return ""
+}
+
+func (x *BuildRequest) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
 }
 
 func (x *BuildRequest) GetMemoryBytes() int64 {
@@ -1046,7 +1065,7 @@ var File_stet_v1_template_proto protoreflect.FileDescriptor
 
 const file_stet_v1_template_proto_rawDesc = "" +
 	"\n" +
-	"\x16stet/v1/template.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\xb9\x02\n" +
+	"\x16stet/v1/template.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\xcd\x02\n" +
 	"\bTemplate\x12\x1a\n" +
 	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x14\n" +
@@ -1060,7 +1079,8 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"\x04cpus\x18\t \x01(\x01R\x04cpus\x12\x12\n" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12\x10\n" +
-	"\x03dir\x18\v \x01(\tR\x03dir\"`\n" +
+	"\x03dir\x18\v \x01(\tR\x03dir\x12\x12\n" +
+	"\x04warm\x18\f \x01(\tR\x04warm\"`\n" +
 	"\x0fTemplateRequest\x12\x1a\n" +
 	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12\x1d\n" +
@@ -1073,7 +1093,7 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\"E\n" +
 	"\x17UploadBuildFilesRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xcb\x04\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xdf\x04\n" +
 	"\fBuildRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -1091,7 +1111,8 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	" \x03(\v2!.stet.v1.BuildRequest.ImagesEntryR\x06images\x12\x19\n" +
 	"\bno_cache\x18\v \x01(\bR\anoCache\x12\x14\n" +
 	"\x05start\x18\f \x01(\tR\x05start\x12\x14\n" +
-	"\x05ready\x18\r \x01(\tR\x05ready\x12!\n" +
+	"\x05ready\x18\r \x01(\tR\x05ready\x12\x12\n" +
+	"\x04warm\x18\x12 \x01(\bR\x04warm\x12!\n" +
 	"\fmemory_bytes\x18\x0e \x01(\x03R\vmemoryBytes\x12\x12\n" +
 	"\x04cpus\x18\x0f \x01(\x01R\x04cpus\x12\x1d\n" +
 	"\n" +

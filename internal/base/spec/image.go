@@ -60,6 +60,17 @@ func (a Actor) ImageBuild() string {
 	return build
 }
 
+// WarmPrefix begins the name of an actor that holds a warm template's processes. No token can name one, so it never runs.
+const WarmPrefix = "stet-warm."
+
+var warmPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(WarmPrefix) + `[0-9a-f]{32}$`)
+
+// IsWarm reports whether a name, which may be qualified, is of that form.
+func IsWarm(name string) bool {
+	name = Bare(name)
+	return strings.HasPrefix(name, WarmPrefix) && warmPattern.MatchString(name)
+}
+
 // DefaultTag is what a template's name means without a tag.
 const DefaultTag = "latest"
 

@@ -34,6 +34,10 @@ func actorName(build string) string { return "build-" + build }
 
 // launch replaces the build's actor with a new one on an image.
 func (b *builder) launch(ctx context.Context, image string) error {
+	return b.launchWith(ctx, image, b.request.DiskBytes)
+}
+
+func (b *builder) launchWith(ctx context.Context, image string, disk int64) error {
 	b.launched = true // An earlier leader may have left one.
 	if err := b.dismiss(ctx); err != nil {
 		return err
@@ -42,7 +46,7 @@ func (b *builder) launch(ctx context.Context, image string) error {
 	b.launched = true
 	_, err := b.stet.RunWith(ctx, &v1.RunRequest{Spec: &v1.Spec{
 		Name: actorName(r.RequestId), Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Labels: map[string]string{buildLabel: r.Template},
-		MemoryBytes: r.MemoryBytes, Cpus: r.Cpus, DiskBytes: r.DiskBytes, Outbound: r.Outbound, Lifetime: durationpb.New(timeLimit),
+		MemoryBytes: r.MemoryBytes, Cpus: r.Cpus, DiskBytes: disk, Outbound: r.Outbound, Lifetime: durationpb.New(timeLimit),
 	}})
 	return err
 }

@@ -75,6 +75,9 @@ func (b *builder) build(ctx context.Context, r recipe.Recipe) (*v1.Template, err
 	}
 	stages, err := r.Plan(bases)
 	if err == nil {
+		err = checkWarm(stages[len(stages)-1], b.request)
+	}
+	if err == nil {
 		err = b.findInputs(ctx, stages)
 	}
 	if err != nil {
@@ -98,10 +101,14 @@ func (b *builder) build(ctx context.Context, r recipe.Recipe) (*v1.Template, err
 	if err != nil {
 		return nil, err
 	}
-	return &v1.Template{
+	t := &v1.Template{
 		Image: m.Id, Build: b.request.RequestId, SizeBytes: m.SizeBytes, StoredBytes: m.StoredBytes,
 		MemoryBytes: b.request.MemoryBytes, Cpus: b.request.Cpus, User: last.User, Dir: last.Dir,
-	}, nil
+	}
+	if b.request.Warm {
+		err = b.warmUp(ctx, t, configOf(last, b.request))
+	}
+	return t, err
 }
 
 // findInputs reads the indexes of the uploaded files, and fails if a COPY names one that they lack.
@@ -295,6 +302,9 @@ func (b *builder) finish(ctx context.Context, c *chain, s *recipe.Stage) (m *v1.
 		return nil, err
 	}
 	key := keyOf(c.key, config)
+	if b.request.Warm { // Its image is cached before it has been started.
+		key = keyOf(key, "warm")
+	}
 	r, err := b.cached(ctx, key, false)
 	if err == nil && r.Value != nil {
 		if m, err = b.stet.Image(ctx, string(r.Value)); connect.CodeOf(err) != connect.CodeNotFound {
@@ -315,7 +325,7 @@ func (b *builder) finish(ctx context.Context, c *chain, s *recipe.Stage) (m *v1.
 		return nil, fmt.Errorf("store the image: %w", err)
 	}
 	b.log.note("stored %s of files in %s", humanize.IBytes(uint64(m.SizeBytes)), time.Since(began).Round(100*time.Millisecond))
-	if len(config.Start)+len(config.Ready) > 0 {
+	if len(config.Start)+len(config.Ready) > 0 && !b.request.Warm { // A warm one is started anyway.
 		b.log.note("trying the start")
 		if err = b.launch(ctx, m.Id); err == nil {
 			err = b.Start(ctx, actorName(b.request.RequestId), config)

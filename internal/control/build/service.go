@@ -23,6 +23,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/keylock"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -58,6 +59,8 @@ type Host interface {
 	Config(ctx context.Context, id string) (spec.ImageConfig, error)
 	// Import stores an encrypted image of the files in the tar archive that root writes.
 	Import(ctx context.Context, source string, config spec.ImageConfig, root func(io.Writer) error) (*v1.Image, error)
+	// Fork is the API's call, with qualified names.
+	Fork(context.Context, *v1.ForkRequest) error
 }
 
 // Config is what a [Service] needs of its controller.
@@ -74,6 +77,10 @@ type Service struct {
 	config Config
 	// records is for the calls that hold a whole build, or all of a tenant's templates.
 	builds, uploads, records *turns
+
+	// untagged has, by builder, the warm actor that it has yet to tag. A tenant's turn in sweeps is held to add one, or to remove warm actors.
+	untagged sync.Map
+	sweeps   keylock.Map
 
 	mu sync.Mutex
 	// running has the builds that this leader has taken up, by tenant and id, until their end is stored.
@@ -103,6 +110,7 @@ func (s *Service) Maintain() {
 				s.takeUp(r.Tenant, stored)
 			}
 		}
+		s.sweepAll(ctx)
 		if err = cmp.Or(err, s.config.Store.Collect(ctx, time.Now())); err != nil && ctx.Err() == nil {
 			slog.Warn("the collection of builds is put off", "error", err)
 		}
@@ -336,6 +344,7 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 	if failure != nil && ctx.Err() != nil {
 		failure = context.Cause(ctx)
 	}
+	b.release(lasting)
 	if err := b.dismiss(lasting); err != nil {
 		l.note("the actor %s is left, until its lifetime ends: %v", actorName(req.RequestId), err)
 	}

@@ -177,6 +177,7 @@ func (s *Service) TagTemplate(ctx context.Context, req *connect.Request[v1.Templ
 		if err != nil {
 			return nil, err
 		}
+		defer s.sweep(ctx, caller.Tenant(ctx))
 		return s.tag(ctx, t, name, tags)
 	})
 }
@@ -197,6 +198,7 @@ func (s *Service) RemoveTemplate(ctx context.Context, req *connect.Request[v1.Te
 		if err = try.Mark(ctx, ledger.Mark{Build: name}); err == nil {
 			err = s.retag(ctx, name, func(all []*v1.Template) ([]*v1.Template, error) { return slices.DeleteFunc(all, named), nil })
 		}
+		s.sweep(ctx, caller.Tenant(ctx))
 		for i := 0; i < len(removed) && err == nil; i++ {
 			_ = s.config.Client.RemoveImage(asCaller(ctx), removed[i].Image) // One that an actor or another tag has is collected after those.
 		}

@@ -177,6 +177,9 @@ func (t tenant) launch(ctx context.Context, template string, from origin, req *v
 	image := template
 	if from.built != nil {
 		image, req.MemoryBytes, req.Cpus = from.built.Image, cmp.Or(req.MemoryBytes, from.built.MemoryBytes), cmp.Or(req.Cpus, &from.built.Cpus)
+		if from.built.Warm != "" { // Its image alone would start afresh.
+			image = from.built.Template + ":" + from.built.Tag
+		}
 	} else if template == defaultTemplate {
 		image = ""
 	} else if !strings.ContainsAny(template, ":/") {

@@ -20,6 +20,9 @@ func qualify(ctx context.Context, name string) (string, error) {
 	if err := spec.ValidateName(name); err != nil {
 		return "", connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if spec.IsWarm(name) {
+		return "", rpc.Errorf(connect.CodePermissionDenied, "names like %s are kept for warm templates: use stet template, or another name", name)
+	}
 	return spec.Qualify(caller.Tenant(ctx), name), nil
 }
 

@@ -145,7 +145,9 @@ func admitActor(s leader.State, limit quota.Amounts, a spec.Actor) error {
 		return nil
 	}
 	use, _ := countActors(s, spec.Tenant(a.Name))
-	use.Actors, use.Memory = use.Actors+1, use.Memory+a.Memory
+	if use.Actors++; !spec.IsWarm(a.Name) {
+		use.Memory += a.Memory
+	}
 	return overQuota(limit.Check(use))
 }
 

@@ -96,11 +96,15 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 		if err != nil || a.Spec.GetImage() == "" {
 			return a, err
 		}
+		if h, err := svc.term.Heads.Get(ctx, a.Id); err != nil || h.Parent != "" { // A warm template's actor is ready.
+			return a, err
+		}
 		m, err := svc.images.open(ctx, a.Spec.Image)
 		return a, cmp.Or(err, svc.startTemplate(ctx, a, m.Config))
 	}
 	s := proto.CloneOf(cmp.Or(req.GetSpec(), &v1.Spec{}))
-	if err := svc.useTemplate(ctx, s); err != nil {
+	warmName, err := svc.useTemplate(ctx, s)
+	if err != nil {
 		return nil, err
 	}
 	actor := spec.Actor{
@@ -112,7 +116,6 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	}.WithDefaults()
 	actor.Ports = withPorts(nil, s.Ports)
 	if s.Outbound != nil {
-		var err error
 		if actor.Outbound, err = spec.ParseOutbound(s.Outbound.Allow); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
@@ -120,6 +123,13 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	config, err := svc.images.chooseImage(ctx, &actor, s.Entrypoint)
 	if err != nil {
 		return nil, err
+	}
+	if warm, err := svc.warmFor(ctx, warmName, actor); err != nil {
+		return nil, err
+	} else if warm.ID != "" {
+		return svc.create(ctx, try, actor, creation{parent: warm.ID, node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
+			return svc.forkHead(ctx, &v1.ForkRequest{}, warm.ID, 0, id, actor)
+		})
 	}
 	a, err := svc.create(ctx, try, actor, creation{node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
 		keys, err := svc.images.claimImage(ctx, actor)

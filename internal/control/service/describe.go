@@ -73,7 +73,7 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 				return
 			}
 			last, looked = v.Spec.Name, looked+1
-			if v.Spec.HasLabels(req.Msg.Labels) {
+			if v.Spec.HasLabels(req.Msg.Labels) && (!caller.IsTenant(ctx) || !spec.IsWarm(v.Spec.Name)) {
 				views, text = append(views, v), text+textOf(v.Spec)
 			}
 		}

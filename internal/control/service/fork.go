@@ -60,22 +60,27 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 				return err
 			}
 		}
-		h, err := svc.term.Heads.Get(ctx, parent.ID)
-		if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
-			return err
-		}
-		pinned, err := svc.pin(ctx, req, parent.ID, generation, id)
-		if err = cmp.Or(ctx.Err(), err); err == nil { // A caller who has left may have no pin.
-			err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
-				_, err := svc.repo.Heads.ForkPinned(ctx, pinned, id, actor)
-				return err
-			})
-		}
-		if errors.Is(err, heads.ErrTooManyForks) {
-			return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parent.Spec.Name, heads.ErrTooManyForks)
-		}
-		return blameGeneration(ctx, svc.term, parent.ID, parent.Spec.Name, generation, err)
+		return svc.forkHead(ctx, req, parent.ID, generation, id, actor)
 	})
+}
+
+// forkHead makes the head of a new actor from a generation of its parent, or with 0 the newest.
+func (svc createService) forkHead(ctx context.Context, req *v1.ForkRequest, parent string, generation uint64, id string, actor spec.Actor) error {
+	h, err := svc.term.Heads.Get(ctx, parent)
+	if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
+		return err
+	}
+	pinned, err := svc.pin(ctx, req, parent, generation, id)
+	if err = cmp.Or(ctx.Err(), err); err == nil { // A caller who has left may have no pin.
+		err = request.WhileStoreAnswers(ctx, func(ctx context.Context) error {
+			_, err := svc.repo.Heads.ForkPinned(ctx, pinned, id, actor)
+			return err
+		})
+	}
+	if errors.Is(err, heads.ErrTooManyForks) {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", h.Spec.Name, heads.ErrTooManyForks)
+	}
+	return blameGeneration(ctx, svc.term, parent, h.Spec.Name, generation, err)
 }
 
 // Forks that have the same forkSource are pinned together.

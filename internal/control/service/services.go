@@ -118,12 +118,13 @@ func Start(t *leader.Term, config Config) *Services {
 	lifecycle := lifecycleService{t, repo, describer, losses, quotas}
 	checkpoints := checkpointService{t, clients, describer, losses, quotas}
 	images := imageService{term: t, repo: repo, clients: clients, quotas: quotas}
-	images.templates = build.New(build.Config{Term: t, Store: repo.Templates, Host: buildHost{&images, room}, Client: config.Self})
+	var creator createService
+	images.templates = build.New(build.Config{Term: t, Store: repo.Templates, Host: buildHost{&images, room, &creator}, Client: config.Self})
 	nodes := nodeService{t, config, make(chan struct{}, 1), &keylock.Map{}}
 	tokens := tokenService{t, token.NewRing(t.Witnessed(config.Store))}
 	keys := keyService{t, config}
 	secrets := secret.New(t, repo.Templates)
-	creator := createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room, secrets, &pinQueue{Most: heads.DirectPins}}
+	creator = createService{t, repo, config.CheckIndexRoom, describer, losses, lifecycle, checkpoints, images, quotas, room, secrets, &pinQueue{Most: heads.DirectPins}}
 
 	go nodes.revokeRemoved()
 	go images.collectImages()

@@ -13,13 +13,15 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // A buildHost is the [build.Host] of a term.
 type buildHost struct {
-	images *imageService
-	room   roomKeeper
+	images  *imageService
+	room    roomKeeper
+	creator *createService
 }
 
 func (h buildHost) Room(ctx context.Context) (int64, error) {
@@ -27,6 +29,11 @@ func (h buildHost) Room(ctx context.Context) (int64, error) {
 		return 0, err
 	}
 	return h.images.quotas.roomOf(ctx, caller.Tenant(ctx))
+}
+
+func (h buildHost) Fork(ctx context.Context, req *v1.ForkRequest) error {
+	_, err := h.creator.Fork(ctx, connect.NewRequest(req))
+	return err
 }
 
 func (h buildHost) Config(ctx context.Context, id string) (spec.ImageConfig, error) {
@@ -67,20 +74,32 @@ func (h buildHost) Import(ctx context.Context, source string, config spec.ImageC
 	return res.Msg, nil
 }
 
-// useTemplate has a request that names a template name its image, and take its limits.
+// useTemplate has a request that names a template name its image, and take its limits. It returns the template's warm actor, or "".
 // As with Docker's own tags, a template comes before a registry's image of that name.
-func (svc createService) useTemplate(ctx context.Context, s *v1.Spec) error {
+func (svc createService) useTemplate(ctx context.Context, s *v1.Spec) (warm string, _ error) {
 	if s.Image != "" && s.Template != "" {
-		return rpc.Errorf(connect.CodeInvalidArgument, "both an image and a template are named: leave one out")
+		return "", rpc.Errorf(connect.CodeInvalidArgument, "both an image and a template are named: leave one out")
 	} else if _, _, err := spec.ParseTemplate(s.Image); err != nil && s.Template == "" {
-		return nil //nolint:nilerr // It names an image, or nothing.
+		return "", nil //nolint:nilerr // It names an image, or nothing.
 	}
 	t, err := svc.images.templates.Resolve(ctx, s.Image+s.Template)
 	if connect.CodeOf(err) == connect.CodeNotFound && s.Image != "" {
-		return nil
+		return "", nil
 	}
 	s.Image, s.MemoryBytes, s.Cpus = t.GetImage(), cmp.Or(s.MemoryBytes, t.GetMemoryBytes()), cmp.Or(s.Cpus, t.GetCpus())
-	return err
+	return t.GetWarm(), err
+}
+
+// warmFor returns the warm actor with a name, if a new actor can be its fork. Its ID is empty otherwise, and also if an admin has removed it.
+func (svc createService) warmFor(ctx context.Context, name string, actor spec.Actor) (placement.View, error) {
+	if name == "" || actor.Seeded || !spec.IsNoProgram(actor.Args) {
+		return placement.View{}, nil
+	}
+	v, err := svc.term.Lookup(ctx, spec.Qualify(caller.Tenant(ctx), name))
+	if connect.CodeOf(err) == connect.CodeNotFound || err == nil && (v.Phase != placement.Suspended || v.Spec.Image != actor.Image || v.Spec.Disk != actor.Disk) {
+		return placement.View{}, nil
+	}
+	return v, err
 }
 
 // startTemplate returns once a new actor is ready, if its image is a template that says when. It removes one that does not get so.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/quota"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -48,7 +49,9 @@ type sized struct {
 // countActors counts a tenant's actors and their limits on memory, and returns their IDs.
 func countActors(s leader.State, tenant string) (use quota.Amounts, ids []string) {
 	for v := range s.Actors(tenant, "", false) {
-		use.Actors, use.Memory, ids = use.Actors+1, use.Memory+v.Spec.Memory+v.Growth+v.Extra+v.Withheld, append(ids, v.ID)
+		if use.Actors, ids = use.Actors+1, append(ids, v.ID); !spec.IsWarm(v.Spec.Name) {
+			use.Memory += v.Spec.Memory + v.Growth + v.Extra + v.Withheld
+		}
 	}
 	return use, ids
 }

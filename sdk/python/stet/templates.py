@@ -110,6 +110,7 @@ class Template:
         no_cache: bool = False,
         start: str = "",
         ready: str = "",
+        warm: bool = False,
         memory_mb: int = 0,
         disk_mb: int = 0,
         cpus: float = 0,
@@ -120,6 +121,7 @@ class Template:
         """Builds a Dockerfile, by default the directory's. FROM names a template, a public image or the id of a stored one.
 
         Each new sandbox runs the shell command `start` in the background, and is given out once `ready` succeeds.
+        With `warm` it begins with those processes instead, and the random numbers that they have drawn.
         An exception in `on_log`, or an interrupt, cancels the build.
         """
         if isinstance(outbound, str):
@@ -138,6 +140,7 @@ class Template:
             "noCache": no_cache,
             "start": start,
             "ready": ready,
+            "warm": warm,
             "memoryBytes": memory_mb << 20,
             "diskBytes": disk_mb << 20,
             "cpus": cpus,

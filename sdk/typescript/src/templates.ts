@@ -33,6 +33,8 @@ export interface BuildOptions extends TemplateOptions {
   /** Each new sandbox runs this shell command in the background, and is given out once `ready` succeeds. */
   start?: string;
   ready?: string;
+  /** Each begins with those processes instead, and the random numbers that they have drawn. */
+  warm?: boolean;
   memoryMB?: number;
   diskMB?: number;
   cpus?: number;
@@ -116,6 +118,7 @@ export function connectionIn(options: TemplateOptions): Connection {
 
 const buildKinds = {
   connection: "object", dockerfile: "string", args: "plain object of strings", target: "string", noCache: "boolean", start: "string", ready: "string",
+  warm: "boolean",
   memoryMB: "number", diskMB: "number", cpus: "number", outbound: "object", onLog: "function",
 } as const;
 
@@ -124,14 +127,14 @@ export const Template = {
   /** Builds a Dockerfile. FROM names a template, a public image or the id of a stored one. */
   async build(reference: string, directory = ".", options: BuildOptions = {}): Promise<TemplateInfo> {
     checkOptions(options, buildKinds);
-    const { connection = new Connection(), dockerfile = join(directory, "Dockerfile"), args = {}, target, noCache, start, ready, cpus, outbound } = options;
+    const { connection = new Connection(), dockerfile = join(directory, "Dockerfile"), args = {}, target, noCache, start, ready, warm, cpus, outbound } = options;
     if (Object.keys(args).some((name) => name.includes("="))) refuse("invalid args: a name holds =");
     const text = await readFile(dockerfile);
     const ignorePath = [`${dockerfile}.dockerignore`, join(directory, ".dockerignore")].find((path) => existsSync(path));
     const ignore = ignorePath ? await readFile(ignorePath) : Buffer.alloc(0);
     const id = newId();
     await connection.call("TemplateService/StartBuild", {
-      target, noCache, start, ready, cpus,
+      target, noCache, start, ready, warm, cpus,
       requestId: id,
       template: reference,
       dockerfile: text.toString("base64"),
