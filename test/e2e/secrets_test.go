@@ -91,12 +91,12 @@ func TestSecretsAreAddedOutsideTheActor(t *testing.T) {
 
 	// A program from before the rules trusts the authority too.
 	c.Run("run", "--name=late", "--", "sh", "-c", "until curl -sf https://api.example/early; do sleep 0.1; done; sleep infinity")
-	before := c.Checkpoint("late")
+	c.Run("checkpoint", "late", "--label=before")
 	c.Run("update", "late", "--inject", bearerRule)
 	awaitPrinted(c, "late", "HTTP/2.0")
 	c.Run("fork", "a", "fork")
 	second := setSecret(t, c)
-	c.Run("rollback", "late", fmt.Sprint(before))
+	c.Run("rollback", "late", "before")
 	c.Run("exec", "late", "--", "env", "-i", "curl", "-sS", "https://api.example/")
 	for _, name := range []string{"a", "fork", "late"} {
 		awaitHeader(c, server, name, "Bearer "+second)
