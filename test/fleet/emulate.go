@@ -13,12 +13,14 @@ import (
 	"syscall"
 	"time"
 
+	rpc "connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/request"
@@ -103,8 +105,14 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 			slog.Info("creating", "done", i)
 		}
 		group.Go(func() error {
-			_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}, Ports: []uint32{80}, Interval: durationpb.New(*interval)}, "", nil)
-			return err
+			return retry.Do(ctx, time.Second, 10*time.Second, func() error { // So many creations at once can overload the store.
+				_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}, Ports: []uint32{80}, Interval: durationpb.New(*interval)}, "", nil)
+				if err == nil || rpc.CodeOf(err) == rpc.CodeAlreadyExists {
+					return nil
+				}
+				slog.Warn("creating again", "error", err)
+				return err
+			})
 		})
 	}
 	return group.Wait()

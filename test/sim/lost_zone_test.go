@@ -253,6 +253,40 @@ func TestAWorkerThatIsLateAfterAZonesLossKeepsItsActors(t *testing.T) {
 	}
 }
 
+// The second seed has a new leader, which has only the actors' records.
+func TestALostZonesBusyActorsGoFirst(t *testing.T) {
+	for seed := range uint64(2) {
+		s := New(seed)
+		s.Zones, s.Working = 3, func(id string) bool { return crc32.ChecksumIEEE([]byte(id))%2 == 0 }
+		saveAll(populate(s, 45, 45*150))
+		leaveRoom(s, 150)
+		followers(s)
+		s.FetchTime = 2 * time.Second
+		dead, ids := s.zone("z1")
+		for _, w := range dead {
+			w.Kill()
+		}
+		if seed == 1 {
+			changeLeader(s)
+		}
+		ran := map[bool][]time.Duration{}
+		for died := s.now; len(ids) > 0 && s.now < died+time.Minute; s.Run(100 * time.Millisecond) {
+			ids = slices.DeleteFunc(ids, func(id string) bool {
+				runs := len(s.Running(id)) > 0
+				if runs {
+					ran[s.Working(id)] = append(ran[s.Working(id)], s.now-died)
+				}
+				return runs
+			})
+		}
+		checkSettled(t, s, seed)
+		busy, quiet := ran[true], ran[false]
+		if third, half := quiet[len(quiet)/3], busy[len(busy)/2]; third <= half {
+			t.Errorf("seed %d: a third of the quiet ones ran after %v, and half of the busy after %v", seed, third, half)
+		}
+	}
+}
+
 // Actors that wait for room must not keep the others from being saved.
 func TestOnlyAMassFailoverIsAStorm(t *testing.T) {
 	s := zoned(1, 45, 50)

@@ -53,6 +53,8 @@ type Sim struct {
 	Unsavable func(id string) bool
 	// Foresees lets a worker find out, before it stops an actor, that the program of its restart is missing.
 	Foresees bool
+	// Working, if not nil, says which actors their workers report as busy.
+	Working func(id string) bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
 	// Pace, if not nil, gives the bytes a second that each actor changes. Instances are then saved by the real machine and scheduler.

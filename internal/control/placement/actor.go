@@ -183,6 +183,8 @@ type actor struct {
 	// displaced says that it waits for a failover or a restore, and not for room, and has not for too long. It began to at displacedAt, unless that is 0.
 	displaced   bool
 	displacedAt time.Duration
+	// pressing says that it is displaced and was busy, and deferred that it is among [Scheduler.deferrals].
+	pressing, deferred bool
 	// resumed says that it has not run since it rested.
 	resumed bool
 	// pace is from its head, while it does not run.

@@ -133,6 +133,9 @@ type Scheduler struct {
 	claims [idle + 1][unplaced + 1]int64
 	// displaced counts the actors that are, and stormEnds is when a storm is over unless they are many again.
 	displaced int
+	// pressing counts those of them that were busy, and deferrals has the others that wait for those, oldest first.
+	pressing  int
+	deferrals []deferral
 	stormEnds time.Duration
 	// hidden is what Hide was last given.
 	hidden []string
@@ -203,7 +206,7 @@ func (s *Scheduler) Next() time.Duration {
 	if !s.Warm() {
 		return min(s.warmAt, s.grantor.Next())
 	}
-	return min(s.timers.Next(), s.grantor.Next(), s.expiry.Next())
+	return min(s.timers.Next(), s.grantor.Next(), s.expiry.Next(), s.nextRelease())
 }
 
 // Ready lets time pass and returns what is to be done.
@@ -217,6 +220,11 @@ func (s *Scheduler) Ready(now time.Duration) Ready {
 	if s.Warm() {
 		for a, ok := s.timers.Pop(now); ok; a, ok = s.timers.Pop(now) {
 			s.touch(a)
+		}
+		if s.releaseDeferred(); len(s.dirty) > leastStorm { // A new leader learns only now how many have no worker.
+			for _, a := range s.dirty {
+				s.countDisplaced(a)
+			}
 		}
 		for i := 0; i < len(s.dirty); i++ {
 			a := s.dirty[i]

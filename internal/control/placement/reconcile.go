@@ -28,7 +28,7 @@ const (
 
 // reconcile takes an actor one step towards what is wished for it.
 func (s *Scheduler) reconcile(a *actor) {
-	if s.actors[a.ID] != a {
+	if s.actors[a.ID] != a || s.deferQuiet(a) {
 		return
 	}
 	if c := a.command; c != nil && (c.Kind == Start || c.Kind == Salvage) && c.worker.node.StoreAway && s.now-c.sent > patience {

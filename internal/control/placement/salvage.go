@@ -98,6 +98,9 @@ func (fo *failovers) probed(c *Command, outcome Outcome) {
 // noteHeld takes a worker's own word for the cuts that it has. One that has just begun to hold an actor's has the newest, although the owner
 // may die before it says so. A first report does not show who began last, and counts only if the index names nobody.
 func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
+	if slices.EqualFunc(t.cuts, held, func(a, b Instance) bool { return a.ID == b.ID && a.Epoch == b.Epoch }) {
+		return
+	}
 	for _, in := range t.cuts {
 		if a := fo.s.actors[in.ID]; a != nil && a.failover.newHolder == t.node {
 			if _, still := searchInstances(held, in.ID); !still {
