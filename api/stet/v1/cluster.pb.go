@@ -700,7 +700,9 @@ type Report struct {
 	Since uint64   `protobuf:"varint,140,opt,name=since,proto3" json:"since,omitempty"`
 	Gone  []string `protobuf:"bytes,141,rep,name=gone,proto3" json:"gone,omitempty"`
 	// The instances elsewhere of which it has a provisional cut, in the order of their ids.
-	Held          []*Report_Instance `protobuf:"bytes,150,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*Report_Instance `protobuf:"bytes,150,rep,name=held,proto3" json:"held,omitempty"`
+	// Set if held is left out, as it has not changed after the version `since`.
+	SameHeld      bool `protobuf:"varint,159,opt,name=same_held,json=sameHeld,proto3" json:"same_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Report) GetHeld() []*Report_Instance {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *Report) GetSameHeld() bool {
+	if x != nil {
+		return x.SameHeld
+	}
+	return false
 }
 
 type ResetForwardedRequest struct {
@@ -3375,7 +3384,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xc6\t\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xe4\t\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
@@ -3390,7 +3399,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04kept\x18? \x03(\tR\x04kept\x12\x15\n" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
 	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12-\n" +
-	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x1a\xe2\x03\n" +
+	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x12\x1c\n" +
+	"\tsame_held\x18\x9f\x01 \x01(\bR\bsameHeld\x1a\xe2\x03\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +

@@ -14,7 +14,7 @@ import (
 )
 
 // A swap takes up to maxBatch notes, whose actors are read maxReads at a time.
-const maxBatch, maxReads = 1024, 16
+const maxBatch, maxReads = 1024, 64
 
 // A Source is the leader whose notes are recorded.
 type Source interface {

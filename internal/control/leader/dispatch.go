@@ -128,7 +128,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
 		return nil
 	}
-	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Since: r.Since, Gone: r.Gone}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon, Kept: r.Kept, Since: r.Since, Gone: r.Gone, SameHeld: r.SameHeld}
 	for _, in := range r.Stuck {
 		report.Stuck = append(report.Stuck, placement.Stuck{ID: in.Id, Epoch: in.Epoch, Cut: string(in.Cut), To: lease.Owner{Node: in.To.GetNode(), Lease: in.To.GetLease()}})
 	}

@@ -38,9 +38,14 @@ func (d dispatcher) followRound() {
 			go func() { _ = d.tellFollower(address, list) }() // The next round tells it again.
 		}
 	}
+	pause := func() {
+		for d.t.yieldLock(0); d.t.sched.Swamped() && d.t.ctx.Err() == nil; {
+			d.t.yieldLock(followLook)
+		}
+	}
 	decide := func() {
 		var followers placement.Followers
-		d.t.look(func(time.Duration) { followers = d.t.sched.FollowersWithPauses(d.t.yieldLock) })
+		d.t.look(func(time.Duration) { followers = d.t.sched.FollowersWithPauses(pause) })
 		d.t.do(func(time.Duration) {}) // That writes the names of the new followers.
 		lists = followers.Lists()
 		for address, list := range lists {

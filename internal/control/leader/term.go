@@ -224,10 +224,11 @@ func (t *Term) look(f func(now time.Duration)) {
 	f(time.Since(t.start))
 }
 
-// yieldLock lets those go first who wait for the lock, within [Term.look].
-func (t *Term) yieldLock() {
+// yieldLock lets others have the lock for some time or more, within [Term.look].
+func (t *Term) yieldLock(least time.Duration) {
 	t.mu.Unlock()
 	runtime.Gosched()
+	time.Sleep(least)
 	t.mu.Lock()
 }
 

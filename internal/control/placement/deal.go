@@ -16,8 +16,8 @@ const (
 	burstTime = 30 * time.Second
 	// A hot sibling, or a worker's own saturation, slows a takeover as much as hotRivals other busy siblings.
 	hotRivals = 3
-	// One round searches for the followers of at most so many actors that are not hot, as each change is a write and a copy.
-	mostSearches = 4096
+	// One round makes so many searches by hash for actors that are not hot. One for a better follower counts as betterSearch, as it may cost a copy.
+	mostSearches, betterSearch = 1 << 17, 32
 	// After each replacement of a slow follower the next waits twice as long, from slowRest on, since the owner may be the slow one.
 	// The actor forgets them once it has had none for slowMemory.
 	slowRest, slowMemory = 15 * time.Second, 10 * time.Minute
@@ -120,6 +120,9 @@ func (d *dealer) name(a *actor) bool {
 
 // search makes the best worker the named one, if there is any and the round has time.
 func (d *dealer) search(a *actor, f *followed, excess func(*node) int) {
+	if excess != nil {
+		d.searches += betterSearch - 1
+	}
 	if d.searches++; a.hot || d.searches <= mostSearches {
 		f.named = cmp.Or(f.choose(d.workers, excess).node, f.named)
 		d.work.done += len(d.workers) / 8

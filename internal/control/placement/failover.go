@@ -17,6 +17,8 @@ type failovers struct {
 	// fed has the followers that were being sent cuts at the last round, and hotIsSlow says that one of a hot actor has since been reported slow.
 	fed       map[*node]bool
 	hotIsSlow bool
+	// byAddress caches the results of workerAt.
+	byAddress map[string]*node
 	// coverDebt is when all the silences that got standbys will have been forgiven.
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
@@ -26,7 +28,7 @@ type failovers struct {
 }
 
 func newFailovers(s *Scheduler, c Config) *failovers {
-	return &failovers{s: s, billed: c.BilledStore, near: c.NearFollowers, unwanted: map[uint64]Command{}}
+	return &failovers{s: s, billed: c.BilledStore, near: c.NearFollowers, unwanted: map[uint64]Command{}, byAddress: map[string]*node{}}
 }
 
 // A failover is one actor's part of [failovers]. A new leader begins with the zero value.

@@ -155,6 +155,9 @@ func (fo *failovers) follower(a *actor, on *node) *node {
 		return nil
 	}
 	f, fleet := fo.followed(a, on), fo.s.survey()
+	if w := fo.candidate(f.named); f.named != nil && f.named.mayFollow() && f.rank(&w) == idealRank {
+		return f.named
+	}
 	if n := f.choose(fleet.followers, nil).node; n != nil && n.mayFollow() {
 		return n
 	}
@@ -185,11 +188,10 @@ func (s *Scheduler) Follower(now time.Duration, id string) string {
 // prefer has an actor that has lost the worker from go to its follower. A busy one goes there at any load, since it cannot work before all its memory is in.
 func (fo *failovers) prefer(need *need, a *actor, from *node) {
 	need.scatters = true
-	if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot || a.busy {
-		need.warmth = hotWarmth
-	}
 	if n := fo.cutHolder(a); n != nil && n.mayFollow() && fo.canCommit(n) {
 		need.warm, need.warmth = n, hotWarmth
+	} else if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot || a.busy {
+		need.warmth = hotWarmth
 	}
 }
 

@@ -128,6 +128,8 @@ type tenure struct {
 	anyStuck            bool
 	// listed has the actors of that report. Workers list them in order, so the next finds most of its own here.
 	listed []listing
+	// sightAgainAt is from when on a report of changes has all its instances taken.
+	sightAgainAt time.Duration
 }
 
 type listing struct {

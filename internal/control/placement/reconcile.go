@@ -156,6 +156,9 @@ func (s *Scheduler) steer(a *actor) {
 		}
 		a.request.sent, a.request.epoch = true, a.epoch
 		s.handOver(a, to)
+	case n.outgoing < drainWidth && s.now >= n.restUntil && s.Swamped(): // Each search for a target takes as long as ten failovers.
+		n.restUntil = s.now + 10*drainRest
+		s.timers.Set(a, n.restUntil)
 	case n.outgoing < drainWidth && s.now >= n.restUntil:
 		switch to, err := s.place(s.failovers.needToMove(a)); {
 		case err != nil:

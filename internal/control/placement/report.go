@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
 )
@@ -26,6 +27,8 @@ type Report struct {
 	Standbys []Instance
 	// Held lists the instances elsewhere of which it has a provisional cut, in the order of their IDs.
 	Held []Instance
+	// SameHeld says that Held is left out, as it has not changed after Since.
+	SameHeld bool
 	// Stuck lists those of Instances that will not run again, and have long been waiting for their last commits.
 	Stuck []Stuck
 	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
@@ -89,7 +92,9 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 	if t.state != lease.Listed || r.Version < t.version || r.Since > t.version {
 		return
 	}
-	s.failovers.noteHeld(t, r.Held, t.version == 0)
+	if !r.SameHeld {
+		s.failovers.noteHeld(t, r.Held, t.version == 0)
+	}
 	t.instances = r.whole(t.instances)
 	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
 	if t == t.node.current {
@@ -131,21 +136,32 @@ func (n *node) weigh(in *Instance) {
 	}
 }
 
+// sightEvery is how often the instances that have not changed are taken again, such as for a cut's holder that was unknown before.
+// To do that for each report would keep the leader of 450,000 actors from all else.
+const sightEvery = 30 * time.Second
+
 // sightAll takes every instance and standby of a lease, and frees the actors that it no longer has.
 func (s *Scheduler) sightAll(t *tenure, r *Report) {
 	last, listed := t.listed, make([]listing, 0, len(t.instances))
+	partial := r.Since != 0 && len(r.Stuck) == 0 && !t.anyStuck && s.now < t.sightAgainAt
+	if !partial {
+		t.sightAgainAt = s.now + sightEvery
+	}
 	for i := range t.instances {
 		in := &t.instances[i]
 		for len(last) > 0 && last[0].id < in.ID {
 			last = last[1:]
 		}
 		var a *actor
+		unchanged := false
 		if len(last) > 0 && last[0].id == in.ID && last[0].actor.at == t {
 			a = last[0].actor
+			_, changed := searchInstances(r.Instances, in.ID)
+			unchanged = partial && !changed && a.epoch == in.Epoch && a.Phase == Running
 		} else {
 			a = s.find(in.ID)
 		}
-		if s.sight(t, a, in, r.Stuck) {
+		if unchanged || s.sight(t, a, in, r.Stuck) {
 			listed = append(listed, listing{in.ID, a})
 		}
 	}

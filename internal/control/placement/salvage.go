@@ -41,11 +41,10 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 		a.failover.ownerDue = 0
 	}
 	if n == nil || n.Address != address {
-		i := slices.IndexFunc(fo.s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
-		if i < 0 {
+		if n = fo.workerAt(address); n == nil {
 			return
 		}
-		if n, a.CutHolder = fo.s.nodeList[i], fo.s.nodeList[i].Name; a.Phase != "" {
+		if a.CutHolder = n.Name; a.Phase != "" {
 			fo.s.save(a)
 		}
 		if a.failover.newHolder != n {
@@ -56,6 +55,18 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 		n.cuts = actorSet{}
 	}
 	n.cuts[a] = struct{}{}
+}
+
+// workerAt returns the one with a lease that has an address, or nil.
+func (fo *failovers) workerAt(address string) *node {
+	has := func(n *node) bool { return n != nil && n.Address == address && len(n.tenures) > 0 }
+	if !has(fo.byAddress[address]) {
+		delete(fo.byAddress, address)
+		if i := slices.IndexFunc(fo.s.nodeList, has); i >= 0 {
+			fo.byAddress[address] = fo.s.nodeList[i]
+		}
+	}
+	return fo.byAddress[address]
 }
 
 // cutHolder returns the living worker that may have a cut which the store lacks, or nil.
@@ -98,9 +109,6 @@ func (fo *failovers) probed(c *Command, outcome Outcome) {
 // noteHeld takes a worker's own word for the cuts that it has. One that has just begun to hold an actor's has the newest, although the owner
 // may die before it says so. A first report does not show who began last, and counts only if the index names nobody.
 func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
-	if slices.EqualFunc(t.cuts, held, func(a, b Instance) bool { return a.ID == b.ID && a.Epoch == b.Epoch }) {
-		return
-	}
 	for _, in := range t.cuts {
 		if a := fo.s.actors[in.ID]; a != nil && a.failover.newHolder == t.node {
 			if _, still := searchInstances(held, in.ID); !still {

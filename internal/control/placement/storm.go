@@ -47,14 +47,14 @@ type deferral struct {
 	until time.Duration
 }
 
-// busyGoFirst reports whether so many busy actors wait that they alone occupy the leader and the store.
-func (s *Scheduler) busyGoFirst() bool {
+// Swamped reports whether so many busy actors wait that they alone occupy the leader and the store. Other work then gives way.
+func (s *Scheduler) Swamped() bool {
 	return s.pressing > max(leastStorm, len(s.actors)/100) && s.Storm()
 }
 
 // deferQuiet reports whether nothing is to be done for an actor until it is touched again.
 func (s *Scheduler) deferQuiet(a *actor) bool {
-	if !s.busyGoFirst() || a.command != nil || a.request != nil || a.failover.standby != nil {
+	if !s.Swamped() || a.command != nil || a.request != nil || a.failover.standby != nil {
 		return false
 	}
 	if s.countDisplaced(a); !a.displaced || a.pressing || s.now >= a.displacedAt+longestDeferral {
@@ -71,7 +71,7 @@ func (s *Scheduler) nextRelease() time.Duration {
 	switch {
 	case len(s.deferrals) == 0:
 		return timers.Never
-	case s.busyGoFirst():
+	case s.Swamped():
 		return s.deferrals[0].until
 	}
 	return s.now

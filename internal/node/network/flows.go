@@ -1,8 +1,10 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 )
 
@@ -12,7 +14,9 @@ const (
 	// hostFlows is how many the host's table must have left for all else.
 	hostFlows   = 4 * MaxFlows
 	flowSetting = "/proc/sys/net/netfilter/nf_conntrack_max"
-	flowCount   = "/proc/sys/net/netfilter/nf_conntrack_count"
+	// A flow is in the host's hash table twice, and the kernel drops one that would make a chain of 50 or more.
+	bucketSetting, flowsPerBucket = "/proc/sys/net/netfilter/nf_conntrack_buckets", 4
+	flowCount                     = "/proc/sys/net/netfilter/nf_conntrack_count"
 )
 
 func readNumber(path string) (n int, err error) {
@@ -36,15 +40,26 @@ func makeRoomForFlows(setting string, links int) error {
 	return nil
 }
 
-// fitFlows is makeRoomForFlows for the worker's links. Only a worker in the host's first namespace may change that setting.
+// makeBucketsForFlows raises the setting, if need be, so that chains stay short with the most flows. It goes by powers of two, as each change stops all tracking for a moment.
+func makeBucketsForFlows(setting string, links int) error {
+	buckets, err := readNumber(setting)
+	if want := (hostFlows + links*MaxFlows) / flowsPerBucket; err == nil && buckets < want {
+		return os.WriteFile(setting, fmt.Append(nil, 1<<bits.Len(uint(want-1))), 0)
+	}
+	return err
+}
+
+// fitFlows makes room and buckets for the worker's links. Only a worker in the host's first namespace may change those settings.
 func (n *Node) fitFlows() {
 	n.fitting.Lock()
 	defer n.fitting.Unlock()
 	n.mu.Lock()
 	links := len(n.links)
 	n.mu.Unlock()
-	if err := Enter(n.ns, func() error { return makeRoomForFlows(flowSetting, links) }); err != nil && !n.warnedOfFlows {
+	if err := Enter(n.ns, func() error {
+		return errors.Join(makeRoomForFlows(flowSetting, links), makeBucketsForFlows(bucketSetting, links))
+	}); err != nil && !n.warnedOfFlows {
 		n.warnedOfFlows = true
-		slog.Warn("actors can fill the host's table of flows: raise nf_conntrack_max", "error", err)
+		slog.Warn("actors can fill the host's table of flows: raise nf_conntrack_max and nf_conntrack_buckets", "error", err)
 	}
 }

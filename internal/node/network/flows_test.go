@@ -22,3 +22,16 @@ func TestTheHostsTableGrowsWithTheActorsFlows(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHostsBucketsGrowWithItsActors(t *testing.T) {
+	setting := filepath.Join(t.TempDir(), "buckets")
+	for links, want := range map[int]string{60: "262144", 61: "524288", 225: "1048576"} {
+		if err := os.WriteFile(setting, []byte("262144"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		err := makeBucketsForFlows(setting, links)
+		if got, _ := os.ReadFile(setting); err != nil || string(got) != want {
+			t.Errorf("with %d links: %q, %v; want %q", links, got, err, want)
+		}
+	}
+}

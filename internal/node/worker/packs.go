@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"maps"
 	"net/http"
 	"time"
 
@@ -50,10 +51,13 @@ func (w *worker) watchHeld() error {
 		}
 		held := copies.Held()
 		w.mu.Lock()
-		w.held = held
+		if !maps.Equal(held, w.held) {
+			w.version++
+			w.held, w.heldSince = held, w.version
+		}
 		w.mu.Unlock()
 		if news {
-			w.changed()
+			w.hurry()
 		}
 	}
 	return nil

@@ -143,8 +143,10 @@ func (w *worker) reportLocked() *v1.Report {
 	if changed, gone, ok := w.changes.Since(w.known, state.Running); ok && len(state.Kept) == 0 {
 		state.Running, report.Gone, report.Since = changed, gone, w.known
 	}
-	for _, id := range slices.Sorted(maps.Keys(w.held)) {
-		report.Held = append(report.Held, &v1.Report_Instance{Id: id, Epoch: w.held[id]})
+	if report.SameHeld = report.Since != 0 && report.Since >= w.heldSince; !report.SameHeld {
+		for _, id := range slices.Sorted(maps.Keys(w.held)) {
+			report.Held = append(report.Held, &v1.Report_Instance{Id: id, Epoch: w.held[id]})
+		}
 	}
 	for _, s := range state.Stuck {
 		stuck := &v1.Report_Stuck{Id: s.ID, Epoch: s.Epoch, To: &v1.Owner{Node: s.To.Node, Lease: s.To.Lease}}

@@ -144,8 +144,9 @@ type worker struct {
 	mu      sync.Mutex // Guards the rest. Renewals with the leader take it, so its holder must not wait for the disk.
 	tenure  *tenure
 	running map[string]*running
-	// held has the epoch of each actor elsewhere of which this worker has a cut.
-	held map[string]uint64
+	// held has the epoch of each actor elsewhere of which this worker has a cut, from the report's version heldSince on.
+	held      map[string]uint64
+	heldSince uint64
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
