@@ -2,6 +2,7 @@ package worker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/node/actor"
 )
@@ -34,6 +35,22 @@ func TestAFollowerIsSlowOnlyAfterItHasHadTimeToCatchUp(t *testing.T) {
 	}
 	if slow := watch.sample(actor.Status{Memory: 1 << 30}); slow != "" {
 		t.Errorf("%s has recovered, and is still slow", slow)
+	}
+}
+
+func TestAFollowerThatLagsLessThanANewOneWouldIsKept(t *testing.T) {
+	var watch followerWatch
+	s := actor.Status{Memory: 1 << 30, Disk: 2 << 30, SlowFollower: "a"}
+	for i := range 100 {
+		if i >= 15 { // Its first cut has taken as long.
+			s.FollowerAt = time.Now().Add(-12 * time.Second)
+		}
+		if watch.sample(s) != "" {
+			t.Fatalf("it is slow after %d s", i)
+		}
+	}
+	if s.FollowerAt = time.Now().Add(-time.Minute); watch.sample(s) != "a" {
+		t.Error("it is kept with a cut of a minute ago")
 	}
 }
 

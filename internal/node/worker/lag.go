@@ -13,8 +13,8 @@ const (
 	unsavedSamples, unsavedRate = 15, 50 << 20
 	// unsavedSlack is the age beyond its interval from which that is overdue. A hot actor's grows old on a sound worker too.
 	unsavedSlack = 30 * time.Second
-	// A follower is slow once it has not been sound for slowSamples seconds and the time that the actor's memory takes at
-	// followerRate bytes a second, in which a new one catches up.
+	// A follower is slow once it has not been sound for slowSamples seconds and the time that the actor's changes can take at
+	// followerRate bytes a second, in which a new one catches up. Its cut must be as old, or a new one would only add to the age.
 	slowSamples, followerRate = 5, 200 << 20
 )
 
@@ -27,7 +27,8 @@ type followerWatch struct {
 
 // sample returns the address of the follower if that is slow, and otherwise "".
 func (f *followerWatch) sample(s actor.Status) string {
-	enough := 2 * (slowSamples + s.Memory/followerRate)
+	catchUp := slowSamples + (s.Memory+min(s.Disk, 2*s.Memory))/followerRate
+	enough := 2 * catchUp
 	switch s.SlowFollower {
 	case "":
 		f.late = max(f.late-1, 0)
@@ -36,7 +37,7 @@ func (f *followerWatch) sample(s actor.Status) string {
 	default:
 		*f = followerWatch{s.SlowFollower, 2}
 	}
-	if f.late < enough {
+	if f.late < enough || time.Since(s.FollowerAt) < time.Duration(catchUp)*time.Second {
 		return ""
 	}
 	return f.address
