@@ -8,7 +8,7 @@
 # on all at once, as root. START is the present Unix time, the same for all, whose clocks must agree. LINK and DISK name the
 # machine's devices, such as eth0 and vda. Then gather every machine's RESULTS in one directory, for "fleet account".
 #
-# A worker dies by dropping all that it sends on Stet's ports. It returns 10 s later, when its actors have gone.
+# A worker dies by dropping all that it sends on Stet's ports. It returns 20 s later, when its actors have gone.
 # After the last death, some workers are drained. The other machines may be stopped once the controller's script has ended.
 set -euo pipefail
 : "${ACTORS:=144}" "${BURSTING:=8}" "${HOT_FILES:=5120}" "${DEATHS:=18}" "${PERIOD:=25}" "${DRAINED:=3}" "${WARM_UP:=130}" "${AS_S3:=false}"
@@ -59,7 +59,7 @@ worker)
   if ((number <= DEATHS)); then
     sleep_until $((first + (number - 1) * PERIOD))
     silence add
-    sleep 10
+    sleep 20
     silence del
   fi
   ;;

@@ -314,7 +314,7 @@ func (r *run) describe(e life.Epoch) placement.Instance {
 	}
 	return placement.Instance{
 		ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: heats[r.sim.Hot != nil && r.sim.Hot(e.ID)], Starved: r.instances[e.ID].starved(),
-		Busy: r.sim.Working != nil && r.sim.Working(e.ID),
+		Busy:   r.sim.Working != nil && r.sim.Working(e.ID),
 		Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
 	}
 }

@@ -20,7 +20,7 @@ type Death struct {
 }
 
 // Deaths deals a group out to the workers, and measures the deaths. The dead workers' agents stay where they scatter to.
-// Each [Failover] is written to record. Last, it drains some workers at once and measures the blackouts.
+// Each [Failover] is written to record. Last, it drains some workers at once and measures the blackouts. The agents are left running.
 func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []Death, drained []string, record io.Writer) ([]Figure, error) {
 	t := &trial{Bench: &Bench{Client: f.Client, Record: record}, tally: new(tally), startsAtOnce: 4 * len(workers)}
 	began := time.Now()
@@ -49,8 +49,16 @@ func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []D
 		err = errors.Join(err, t.drainAll(ctx, drained))
 	}
 	slog.Info("checking every agent")
-	err = errors.Join(err, each(t.agents, 4*len(workers), func(a *Agent) error { return a.Check(ctx) }))
-	return t.figures(g.Name), errors.Join(err, t.remove(ctx))
+	err = errors.Join(err, each(t.agents, 2*len(workers), func(a *Agent) error {
+		ctx, cancel := context.WithTimeout(ctx, promised)
+		defer cancel()
+		err := a.Check(ctx)
+		if err != nil && !errors.Is(err, errWrong) { // A failover may have cut the request short.
+			err = a.Check(ctx)
+		}
+		return err
+	}))
+	return t.figures(g.Name), err
 }
 
 // on returns the trial of the agents that some workers have now.
