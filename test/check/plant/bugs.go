@@ -48,7 +48,7 @@ var Bugs = []Bug{
 		"internal/node/worker/overview.go", "RestoredFrom: s.RestoredFrom", "RestoredFrom: s.Generation",
 	}}},
 	{"no-fence", judge.Fenced, history.Plain, times(1, "only-outside"), []Edit{{
-		"internal/node/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
+		"internal/node/worker/lease.go", "w.host.Extend(t.lease, deadline)", "w.host.Extend(t.lease, deadline+time.Hour)",
 	}}},
 	{"stream-outlives-lost-lines", judge.Fenced, history.Streaming, times(4, "death"), []Edit{
 		{"internal/base/tunnel/verdict.go", "s.Passed < c.Kept, s.Passed > c.Written:", "s.Passed < c.Kept:"},
@@ -122,7 +122,7 @@ var Bugs = []Bug{
 		{"internal/snapshot/format/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
 	}},
 	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
-		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
+		{"internal/engine/memory/lazy.go", "r.is == isPresent ||", "r.is&isPresent != 0 ||"},
 		// Many processors load it before it has run.
 		{"internal/engine/memory/loader.go", "_ = s.need(rest, everywhere)", "time.Sleep(200 * time.Millisecond); _ = s.need(rest, everywhere)"},
 	}},
