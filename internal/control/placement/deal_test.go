@@ -267,6 +267,19 @@ func TestActorsMayMoveAndStopDuringARoundOfFollowers(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatIsLostDuringARoundCallsForAnother(t *testing.T) {
+	f := newFollowFleet(3, Config{})
+	hot := f.runOn("w0")
+	for range 3000 { // The first pause then comes after the workers have been listed.
+		f.runOn("w0")
+	}
+	hot.hot, hot.Follower = true, "w1"
+	f.FollowersWithPauses(func() { f.nodes["w1"].Cordoned = true })
+	if hot.Follower == "w1" && !f.FollowerLost() {
+		t.Error("the hot actor waits for the next routine round")
+	}
+}
+
 func TestABusyActorFailsOverToItsFollowerHoweverLoadedThatIs(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		f := newFollowFleet(3, Config{})

@@ -255,17 +255,21 @@ func (fo *failovers) followers(work *pacer) Followers {
 	fo.fed, fo.hotIsSlow = map[*node]bool{}, false
 	// Where all are in one zone, the ranks' order is the same either way, and searches end sooner if the ideal is found.
 	near := fo.near || !slices.ContainsFunc(f.workers, func(w candidate) bool { return w.zone != f.workers[0].zone })
+	able := make(map[*node]bool, len(f.workers)) // One that is lost during a pause calls for another round.
+	for _, w := range f.workers {
+		able[w.node] = true
+	}
 	changed := fo.replaceSlow(work.running(all))
 	fo.deal(busy, f.workers, near, changed, work)
 	for a := range work.running(all) {
 		entry := fo.followed(a, a.at.node)
 		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles
-		if n := entry.named; a.hot && n != nil && n.mayFollow() {
+		if n := entry.named; a.hot && able[n] {
 			fo.fed[n] = true
 		}
 		if n := fo.s.nodes[a.CutHolder]; n != nil && a.failover.cut == cutHeld {
 			entry.holder, entry.urgent = n.Address, entry.urgent || !n.mayFollow()
-			if n.mayFollow() {
+			if able[n] {
 				fo.fed[n] = true
 			}
 		}
