@@ -135,7 +135,7 @@ func (billedLink) PackSize() int { return blob.LargestPack }
 
 func TestPacksAreAsLargeAsTheirLinkAsks(t *testing.T) {
 	p := newPair(t)
-	p.Writer.repo = p.Writer.repo.WithLinks(billedLink{blob.Direct}, blob.Direct)
+	p.repo = p.repo.WithLinks(billedLink{blob.Direct}, blob.Direct)
 	before := len(keys(t, p.store, format.DataRoot))
 	p.write("files", 0, 3*blob.LargestPack/2/page.Size, 3)
 	p.save(t)

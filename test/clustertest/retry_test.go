@@ -208,9 +208,9 @@ func TestEveryChangeTakesARequestID(t *testing.T) {
 	harmless := []protoreflect.Name{
 		"List", "Inspect", "Logs", "Events", "History", "Check", "Export", "DescribeKey", "ListNodes", "ScrubNode", "ListTokens", "RevokeToken", "Overview",
 		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "ListQuotas", "ReadFeed", "RunArchive", "Exec",
-		"UploadBuildFiles", "GetBuildFiles", "GetBuild", "CancelBuild", "GetTemplate", "ListTemplates",
+		"UploadBuildFiles", "GetBuildFiles", "GetBuild", "CancelBuild", "GetTemplate", "ListTemplates", "ListSecrets",
 	}
-	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService", "GatewayService"}
+	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService", "VoteService", "GatewayService", "GrantService"}
 	for _, m := range procedures() {
 		if !slices.Contains(internal, m.Parent().Name()) && !slices.Contains(harmless, m.Name()) && m.Input().Fields().ByName("request_id") == nil {
 			t.Errorf("%s needs a request_id, or a place in this test's list", m.FullName())

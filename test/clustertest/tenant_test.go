@@ -145,11 +145,22 @@ func aim(m protoreflect.Message, name string) (aimed bool) {
 	return aimed
 }
 
+// aimAtSecret has a request act on a secret that exists, and reports whether it names one.
+func aimAtSecret(m protoreflect.Message, name string) (aimed bool) {
+	for key, value := range map[protoreflect.Name]any{"secret": name, "value": "other", "exists": true} {
+		if field := m.Descriptor().Fields().ByName(key); field != nil {
+			m.Set(field, protoreflect.ValueOf(value))
+			aimed = true
+		}
+	}
+	return aimed
+}
+
 // Every procedure, those added later too, is closed to strangers. To a tenant it is closed as well,
 // or it finds no actor of another's, or it is listed here as one that names no actor.
 func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	t.Parallel()
-	nameless := []string{"List", "ListQuotas", "ReadFeed", "PullImage", "ImportImage", "GetImage", "ListImages", "RemoveImage"}
+	nameless := []string{"List", "ListQuotas", "ReadFeed", "PullImage", "ImportImage", "GetImage", "ListImages", "RemoveImage", "ListSecrets"}
 	c := newCluster(t, 3, 1)
 	owner, _, _ := c.tenant("owner")
 	_, _, secret := c.tenant("other")
@@ -158,6 +169,10 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	verifyTemplates := c.plantTemplates(owner)
 	verifyTemplates()
 	defer verifyTemplates()
+	for _, user := range []*client.Client{owner, c.Client} {
+		must(user.SetSecret(c.ctx, "hidden", "v", "api.example"))(t)
+		defer func() { equal(t, must(user.Secrets(c.ctx))(t)[0].Version, 1) }()
+	}
 	before, open, calls := c.summary(), 0, 0
 	for _, method := range procedures() {
 		path := fmt.Sprint("/", method.Parent().FullName(), "/", method.Name())
@@ -174,6 +189,7 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 			if field := method.Input().Fields().ByName("path"); field != nil {
 				req.Set(field, protoreflect.ValueOfString("f"))
 			}
+			ofSecrets := method.Parent().Name() == "SecretService" && aimAtSecret(req, name)
 			call := func(secret string) string {
 				calls++
 				return c.post(c.controllers[calls%3], secret, path, method.IsStreamingClient() || method.IsStreamingServer(), must(protojson.Marshal(req))(t))
@@ -187,6 +203,7 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 			case strings.Contains(reply, "token may not call"):
 				continue
 			case ofTemplates && findsNoTemplate(method.Name(), name, reply):
+			case ofSecrets && (strings.Contains(reply, "no secret is named") || strings.Contains(name, "/") && strings.Contains(reply, "invalid name")):
 			case !aimed && slices.Contains(nameless, string(method.Name())) && !strings.Contains(reply, "hidden"):
 			case aimed && strings.Contains(name, "/") && strings.Contains(reply, "invalid name"):
 			case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give")):
