@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -102,7 +103,9 @@ func (p *packer) repackSpace(work *errgroup.Group, frames []*relocated, deadPerc
 func (p *packer) copyFrame(r *relocated) error {
 	buffer := format.FrameBuffers.Get()
 	defer format.FrameBuffers.Put(buffer)
+	done := page.AwaitProcessor(p.ctx) // It ends before the wait for the link.
 	stored, err := p.source.Read(p.ctx, r.from.Ref, buffer[:])
+	done()
 	if err != nil {
 		return err
 	}
@@ -117,7 +120,8 @@ func (p *packer) mergeFrames(batch []*relocated) error {
 	defer format.FrameBuffers.Put(plain)
 	defer format.FrameBuffers.Put(stored)
 	defer format.FrameBuffers.Put(scratch)
-	to, merged := &format.Frame{}, plain[:0]
+	to, merged, done := &format.Frame{}, plain[:0], sync.OnceFunc(page.AwaitProcessor(p.ctx))
+	defer done()
 	for _, r := range batch {
 		content, err := p.source.Read(p.ctx, r.from.Ref, stored[:])
 		if err != nil {
@@ -140,6 +144,7 @@ func (p *packer) mergeFrames(batch []*relocated) error {
 	if err := p.repo.Packs.Compressing(p.ctx, func() { encoded = to.Encode(merged, p.codec, stored) }); err != nil {
 		return err
 	}
+	done()
 	to.Ref = p.add(encoded)
 	return nil
 }

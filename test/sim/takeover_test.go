@@ -113,6 +113,26 @@ func TestATakeoversDeadlineLeavesOutAnOutageThatItsUploadOutlasts(t *testing.T) 
 	}
 }
 
+func TestATakeoverThatRunsUnheardAndAdvancesGoesOnWithinItsMinute(t *testing.T) {
+	for _, c := range []struct {
+		needs     time.Duration
+		advances  bool
+		adoptions int
+	}{{33 * time.Second, true, 1}, {33 * time.Second, false, 0}, {time.Hour, true, 0}} {
+		for seed := range *seeds / 10 {
+			s, owner, _ := streaming(seed)
+			if s.SlowUploads, s.WarmTime = c.needs, time.Minute; c.advances {
+				s.LastOffer = s.now
+			}
+			owner.Kill()
+			s.Run(55 * time.Second)
+			if s.Adoptions != c.adoptions || len(s.Running("a0")) != 1 || s.heads["a0"].unrun || len(s.Violations) > 0 {
+				t.Fatalf("seed %d, %+v: %d are adopted, and it runs on %v: %v", seed, c, s.Adoptions, s.Running("a0"), s.Violations)
+			}
+		}
+	}
+}
+
 // Its commit is sent just before the deadline, and arrives while the last generation is being rebuilt.
 func TestATakeoverWhoseCommitIsLate(t *testing.T) {
 	s, owner, follower := streaming(1)

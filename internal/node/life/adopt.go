@@ -14,6 +14,9 @@ import (
 // Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
+// To give up a cut that runs unheard would also undo all its work since. So while its upload advances, that goes on until lastAdoption after the owner's last sign of life.
+const lastAdoption = 45 * time.Second
+
 // Beside an upload the head is read every watchEvery. A read that takes longer than that has met an outage.
 const watchEvery = time.Second
 
@@ -181,7 +184,8 @@ func (a *adoption) watch(upload *Step, least time.Duration) {
 			away = max(0, away-2*watchEvery)
 		}
 		a.until, least = a.until+away, least+away
-		if a.node.now < max(a.until, least) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
+		works := a.state == Unheard && !a.spoiled && r.Advancing && r.OfferAge < lastAdoption
+		if (works || a.node.now < max(a.until, least)) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
 			a.watch(upload, least)
 		} else {
 			a.node.ready.Canceled = append(a.node.ready.Canceled, upload)

@@ -170,7 +170,7 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	var stats snapshot.Stats
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		cut, stats, err = c.cache.Store(ctx, claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
+		cut, stats, err = c.cache.Store(s.Wave.Storing(ctx), claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
 		return err
 	})
 	group.Go(func() error { return s.StoreHostFiles(ctx, hostFiles) })
@@ -179,4 +179,9 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	}
 	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond))
 	return cut, nil
+}
+
+// Advancing reports whether the store is taking the packs of any [Set.StoreCut], and how long ago an actor's owner has last sent a cut.
+func (s *Set) Advancing(id string) (_ bool, offerAge time.Duration) {
+	return s.Wave.TakeoversAdvance(), time.Since(s.intakeOf(id).offeredAt)
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -62,6 +63,40 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 		t.Log("evenly:", even, "in order:", ordered)
 		if median, last := len(cuts)/2, len(cuts)-1; ordered[median] > even[median]/2 || ordered[last] > even[last] {
 			t.Error("the order gains too little, or costs bandwidth")
+		}
+	})
+}
+
+func TestTakeoversAdvanceOnlyWhileTheStoreAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWave()
+		for _, result := range []blob.Result{blob.Overloaded, blob.Answered} {
+			_, leave, _ := w.ForTakeover(blob.Direct, 1).Enter(t.Context(), 1)
+			if leave(result); w.TakeoversAdvance() != (result == blob.Answered) {
+				t.Errorf("after the result %d they advance: %v", result, w.TakeoversAdvance())
+			}
+		}
+		if time.Sleep(time.Minute); w.TakeoversAdvance() {
+			t.Error("they advance a minute after the last answer")
+		}
+	})
+}
+
+func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, order := NewWave(), make(chan string, 2)
+		w.decoders.free = 1
+		busy := w.decoders.after(0)(t.Context())
+		work := func(ctx context.Context, name string) {
+			defer page.AwaitProcessor(ctx)()
+			order <- name
+		}
+		go work(w.Storing(t.Context()), "upload")
+		synctest.Wait()
+		go work(w.ranked(memoryDelay(0))(t.Context()), "memory")
+		synctest.Wait()
+		if busy(); <-order != "memory" {
+			t.Error("the upload went first")
 		}
 	})
 }

@@ -37,7 +37,9 @@ type Wave struct {
 	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
 	turns, decoders turns
 	arrivals        arrivals
-	takeovers       turns
+	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames. takeoverSent is when the store last answered one.
+	takeovers, storers turns
+	takeoverSent       atomic.Pointer[time.Time]
 	// onDemand has the places of busy actors that are loaded on demand.
 	onDemand *semaphore.Weighted
 	// failed has the IDs of the actors whose last load on demand failed.
@@ -52,6 +54,7 @@ func NewWave() *Wave {
 		onDemand:  semaphore.NewWeighted(maxOnDemand),
 		turns:     turns{free: max(fewestTurns, processors)},
 		takeovers: turns{free: 1},
+		storers:   turns{free: max(2, processors/2), longest: longestDecoding},
 		decoders:  turns{free: max(2, processors-1), longest: longestDecoding},
 	}
 }
