@@ -106,6 +106,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	monotonicOffset, boottimeOffset := c.config.Sandbox.Offsets()
 	k.ClockData = memory.NewClockData(time.Duration(time.Now().UnixNano()), k.Monotonic, monotonicOffset, boottimeOffset)
 	k.rest.note(p.Group)
+	c.weighInit(p.Group)
 	if k.Limited = c.limited; err == nil {
 		k.Histories = c.starts.Histories(startTimes(k.Tasks))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/hostproc"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // Among many busy threads a command would get one share of its actor's processors. So it begins with a higher
@@ -60,12 +61,34 @@ func (t *Tree) prioritize(leader pidns.HostPID, urgent bool) {
 	})
 }
 
-// saturated reports whether over two threads want each of the actor's processors, as far as a sample shows.
+// weighInit leaves init urgent only in a stopped tree that was saturated, where it would otherwise be slow to reap. Each cut wakes init, and
+// the kernel shares a cgroup's weight among processors by their recent load. So an urgent init leaves a few busy threads almost none for 100 ms and more.
+func (t *Tree) weighInit(g *tracee.Group) {
+	busy, nice := 0, usualNice()
+	for _, p := range g.Procs {
+		for _, thread := range p.Threads {
+			if !thread.Waiting() {
+				busy++
+			}
+		}
+	}
+	if t.saturatedBy(busy) {
+		nice = urgentNice
+	}
+	_ = setNice(t.config.Sandbox.Pid(), nice) // It only changes who waits.
+}
+
+// saturatedBy reports whether so many threads are over two for each of the actor's processors.
+func (t *Tree) saturatedBy(threads int) bool {
+	var cpus unix.CPUSet
+	return unix.SchedGetaffinity(int(t.config.Sandbox.Pid()), &cpus) == nil && threads > 2*cpus.Count()
+}
+
+// saturated reports whether its runnable threads saturate the actor, as far as a sample shows.
 func (t *Tree) saturated() bool {
 	const sample = 64
-	var cpus unix.CPUSet
 	tids, _ := t.config.Sandbox.Cgroup().Threads() // An actor that is gone has none.
-	if unix.SchedGetaffinity(int(t.config.Sandbox.Pid()), &cpus) != nil || len(tids) <= 2*cpus.Count() {
+	if !t.saturatedBy(len(tids)) {
 		return false
 	}
 	stride, runnable := 1+len(tids)/sample, 0
@@ -74,7 +97,7 @@ func (t *Tree) saturated() bool {
 			runnable += stride
 		}
 	}
-	return runnable > 2*cpus.Count()
+	return t.saturatedBy(runnable)
 }
 
 // endHeadStarts takes the priority from all but init and the favored sessions. It looks again for threads that were being made meanwhile.

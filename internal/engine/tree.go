@@ -386,11 +386,13 @@ func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) e
 	if l := t.load.Load(); l != nil {
 		l.Hurry()
 	}
-	_ = setNice(t.config.Sandbox.Pid(), urgentNice) // It only changes who waits. Init keeps that, so it also reaps at once.
+	urge := func() { _ = setNice(t.config.Sandbox.Pid(), urgentNice) } // It only changes who waits. Init keeps that until the next cut.
+	urge()
 	p, err := t.stop(ctx, t.config.Sandbox.Pid(), alone)
 	if err != nil {
 		return err
 	}
+	urge() // That cut may have come first.
 	t.moved.Add(1)
 	if err = sandbox.ErrGone; len(p.Procs) > 0 { // Init may be killed as it stops.
 		err = f(p.Procs[0])
