@@ -30,6 +30,8 @@ type meter struct {
 	relayed atomic.Pointer[func() (sent, received uint64)]
 	// keeping has room for the one write of meterFile that may be under way.
 	keeping chan struct{}
+	// closed says that the file is written no more.
+	closed bool
 }
 
 func (m *meter) open(last heads.Meter, r record, path string) {
@@ -77,15 +79,29 @@ func (m *meter) keep(path string) {
 	}
 	go func() {
 		m.mu.Lock()
-		own := m.reading.Own
+		own, closed := m.reading.Own, m.closed
 		m.mu.Unlock()
-		_ = statefile.Save(path, own) // Without it, a later worker counts on from the head.
+		if !closed {
+			_ = statefile.SaveUntilReboot(path, own) // Without it, a later worker counts on from the head.
+		}
 		<-m.keeping
 		close(written)
 	}()
 	select {
 	case <-written:
 	case <-late:
+	}
+}
+
+// close returns once the file is written no more. A later write would keep the instance's directory from being removed,
+// or be taken for a reading of the next instance there.
+func (m *meter) close() {
+	m.mu.Lock()
+	keeping := m.keeping
+	m.closed = true
+	if m.mu.Unlock(); keeping != nil {
+		keeping <- struct{}{}
+		<-keeping
 	}
 }
 
