@@ -104,6 +104,8 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The wave of rebuilds](wave-of-rebuilds.md)
 - [A takeover that runs first and stores meanwhile](takeover-unheard.md)
 - [An instance that runs unheard](unheard-instances.md)
+- [What a small rebuild costs](small-rebuilds.md)
+- [Forks share their parent's blocks](forks-share-blocks.md)
 - [Loading a hot actor's volume](loading-volumes.md)
 - [A follower keeps a busy actor's files ready](mirrors.md)
 - [Three hot actors on one disk](three-hot-actors.md)

@@ -70,3 +70,20 @@ Saving which blocks were cached was again not built. These agents read all their
 
 Full-size typical agents then took these seconds from their first answer to 90%, as the median and worst of three deaths on 8 cores: C 1.0 and 5.3, Go 2.0 and 2.0,
 Java 0 and 1.0, Node 0 and **11.2**. We did not find the cause of the two long ones.
+
+## From the mount on
+
+A hot actor's refill from its [mirror](mirrors.md) began only after every rebuild on the worker, or 3 s. It now begins once its own sandbox is built, unless it holds a lease, which a restore cannot take while a file is open elsewhere.
+
+A GB costs about 1.45 s of a processor here: 0.5 to allocate its pages, 0.4 to read the mirror, 0.15 to check it, and 0.3 to copy it through FUSE.
+Splicing would save two fifths, and lose the check. A mapping of the mirror would save a fifth, and turn a disk's error into a signal. Neither was built.
+
+The refill asked for four files at a time, with no bound on the reads under way. It now asks for parts of 1 MiB, as many as half the processors, shared among the worker's refills, and waits while the device has twice that many.
+`BenchmarkPrewarm` with 1,024 files on tmpfs, three runs on a quiet machine:
+
+| GB/s, and a reader's p90 in ms | 8 cores | 32 cores |
+|---|---|---|
+| Four files, unbounded | 4.4 to 4.8; 0.9 to 1.3 | 4.4 to 4.8; 0.8 to 1.3 |
+| Three eighths of the processors, and as many reads | 3.0 to 3.5; 0.6 to 0.7 | 5.5 to 6.1; 1.1 to 1.2 |
+
+So the first bound cost a quarter on 8 cores, and was widened to the present one. With two large files, 32 cores gave 4.0 to 4.6 GB/s either way. We did not find what stops it at 6.
