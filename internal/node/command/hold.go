@@ -68,8 +68,18 @@ func newHolds() *holds {
 	return h
 }
 
-// LiftHolds lets all output pass, as the actor exits. No later instance would show what is held.
-func (s *Set) LiftHolds() { s.holds.lift() }
+// LiftHolds lets all output pass, as the actor exits or is removed. No later instance would show what is held.
+// It returns once the commands' owners have taken that, or after a moment.
+func (s *Set) LiftHolds() {
+	s.holds.lift()
+	ctx, cancel := context.WithTimeout(s.ctx, brief)
+	defer cancel()
+	for _, c := range s.List() {
+		if c.await(ctx, func() bool { return c.owners == 0 || c.now.Sent == c.now.At }) == nil {
+			c.mu.Unlock()
+		}
+	}
+}
 
 // A Hold is one reader's wait for cuts. It promises nothing.
 type Hold struct {

@@ -179,6 +179,16 @@ func TestHeldOutputNeverLeavesAnInstanceWithoutALease(t *testing.T) {
 	})
 }
 
+func TestHeldOutputIsShownBeforeItsActorGoes(t *testing.T) {
+	onStage(t, false, func(t *testing.T, s *stage) {
+		s.say(write{data: "bye"})
+		s.want(t, 0, "", 0)
+		s.command.set.LiftHolds()
+		s.command.cancel(ErrRemoved)
+		s.want(t, 0, "bye", 0)
+	})
+}
+
 func TestNeitherAFloodNorAnAnswerWaitsForARoutineCut(t *testing.T) {
 	onStage(t, false, func(t *testing.T, s *stage) {
 		s.costly.Store(true)

@@ -15,6 +15,8 @@ const (
 	wholeRequest = 256 << 10
 	// A pause shows that a client has waited for more than a quick answer, or that a server has stopped sending.
 	pause = 200 * time.Millisecond
+	// No client sends more than one window update for leastUpdate bytes of input.
+	leastUpdate = 1536
 	// A longPause of a server may be for want of credit, however little it has sent.
 	longPause = time.Second
 	// Once a client has been seen to wait for what looks like acknowledgments, those count as requests for awaitedFor.
@@ -33,7 +35,7 @@ const (
 	request flightKind = iota
 	// A greeting is part of a TLS handshake. The cut for the request that follows covers it.
 	greeting
-	// acks are window updates and pings of HTTP/2, for which nobody waits while the server has credit.
+	// acks are window updates of HTTP/2, for which nobody waits while the server has credit.
 	acks
 )
 
@@ -41,7 +43,7 @@ const (
 func kindOf(flight []byte, multiplexed bool) flightKind {
 	const (
 		changeCipher, handshakeRecord, dataRecord = 20, 22, 23
-		update, ping                              = frameHeader + 4, frameHeader + 8
+		update                                    = frameHeader + 4
 	)
 	greets, acknowledges := len(flight) > 0, len(flight) > 0 && multiplexed
 	for last := byte(0); len(flight) > 0; {
@@ -54,7 +56,7 @@ func kindOf(flight []byte, multiplexed bool) flightKind {
 		}
 		content := size - addedInTLS13
 		greets = greets && (kind == handshakeRecord || kind == changeCipher || last == changeCipher)
-		acknowledges = acknowledges && kind == dataRecord && (content == update || content == 2*update || content == ping)
+		acknowledges = acknowledges && kind == dataRecord && (content == update || content == 2*update)
 		last, flight = kind, flight[recordHeader+size:]
 	}
 	switch {
@@ -137,6 +139,9 @@ type holdRule struct {
 	released holdView
 	// requested is when a request was last seen, and downloading until when acknowledgments pass.
 	requested, downloading time.Time
+	// unacked is the input that no update is likely to have been for. Unfounded says that the last bytes found too little of that.
+	unacked   uint64
+	unfounded bool
 	// stalled is when acknowledgments last waited for a silent server. Until awaited, they wait for no routine cut.
 	stalled, awaited time.Time
 }
@@ -146,7 +151,11 @@ func (r *holdRule) next(v holdView) (holdAction, time.Time) {
 	if r.first.now.IsZero() {
 		r.first = v
 	}
-	if v.written > r.grown.written {
+	added := v.written - max(r.grown.written, r.released.written)
+	if added > 0 {
+		r.unacked = min(r.unacked+v.input-max(r.grown.input, r.released.input), 2*leastCredit)
+		r.unfounded = v.kind == acks && r.unacked < leastUpdate
+		r.unacked -= min(r.unacked, leastUpdate)
 		r.grown = v
 	}
 	switch v.kind {
@@ -155,8 +164,9 @@ func (r *holdRule) next(v holdView) (holdAction, time.Time) {
 	case acks:
 		return r.nextForAcks(v)
 	}
-	const emptyFrame = recordHeader + frameHeader + addedInTLS13 // Such as the answer to a server's settings.
-	if size := v.written - r.released.written; size > emptyFrame && size < leastRequest && v.now.Sub(v.heard) < pause && v.now.Sub(r.requested) >= pause {
+	// The answers to a server's settings and pings say nothing of the client.
+	const emptyFrame, ping = recordHeader + frameHeader + addedInTLS13, 8
+	if added > 0 && added != emptyFrame && added != emptyFrame+ping && added < leastRequest && v.now.Sub(v.heard) < pause && v.now.Sub(r.requested) >= pause {
 		r.awaited = v.now.Add(awaitedFor) // It sends small messages during a reply, and the next may have the size of an update.
 	}
 	r.requested = v.now
@@ -175,8 +185,8 @@ func (r *holdRule) nextForAcks(v holdView) (holdAction, time.Time) {
 	if v.now.Before(r.downloading) {
 		return letGo, time.Time{}
 	}
-	// Bytes that follow no input, or follow a request closely, may be a small request or its end.
-	doubtful := r.first.now.Sub(r.first.heard) >= pause || r.first.now.Sub(r.requested) < pause
+	// Bytes that follow little input, or follow a request closely, may be a small request or its end.
+	doubtful := r.unfounded || r.first.now.Sub(r.first.heard) >= pause || r.first.now.Sub(r.requested) < pause
 	// A client that acknowledges seldom does so at half of its window.
 	nearLimit := v.input-r.grown.input >= leastCredit*3/4
 	if r.stalled.Equal(r.released.now) && input > 0 && r.first.now.Sub(r.stalled) < pause { // The server was waiting for the last ones.

@@ -23,7 +23,8 @@ func TestTheKindOfAFlight(t *testing.T) {
 		"a hello":                      {flight: tlsRecord(22, 500), want: greeting},
 		"the end of a handshake":       {flight: finished, want: greeting},
 		"a request behind that":        {flight: slices.Concat(finished, tlsRecord(23, 200))},
-		"updates and a ping":           {flight: slices.Concat(update, tlsRecord(23, 26), ping), multiplexed: true, want: acks},
+		"updates":                      {flight: slices.Concat(update, tlsRecord(23, 26)), multiplexed: true, want: acks},
+		"a ping, or a small message":   {flight: ping, multiplexed: true},
 		"the same size without HTTP/2": {flight: update},
 		"a request behind an update":   {flight: slices.Concat(update, tlsRecord(23, 40)), multiplexed: true},
 		"the empty end of a request":   {flight: tlsRecord(23, 9), multiplexed: true},
@@ -121,10 +122,18 @@ func TestAClientThatSendsSmallMessagesDuringAReplyWaitsForNoRoutineCut(t *testin
 	}
 }
 
+func TestBytesAreNoUpdateIfTheyFollowLittleInput(t *testing.T) {
+	var rule holdRule
+	now := time.Unix(1, 0)
+	if action, _ := rule.next(holdView{now: now, heard: now, kind: acks, written: 48, input: 500}); action != urge {
+		t.Errorf("they get the action %d", action)
+	}
+}
+
 func TestARequestOfAnUpdatesSizeWaitsForOnePauseAtMost(t *testing.T) {
 	began := time.Unix(1, 0)
 	var rule holdRule
-	v := holdView{now: began, kind: acks, written: 35, input: 100, heard: began}
+	v := holdView{now: began, kind: acks, written: 35, input: 5000, heard: began}
 	for action, until := rule.next(v); action != urge; action, until = rule.next(v) {
 		v.now = until
 	}

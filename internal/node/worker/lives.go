@@ -225,6 +225,8 @@ func (l *lives) end(r *running, cause error) {
 	}
 	if errors.Is(cause, life.ErrForcedOut) {
 		l.setFilesAside(r)
+	} else if errors.Is(cause, life.ErrKilled) && r.live() {
+		r.Commands().LiftHolds()
 	}
 	r.End(cause)
 	r.connections.End(mayFailOver(cause))
