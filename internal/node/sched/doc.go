@@ -26,8 +26,10 @@ const (
 	requestRest = time.Minute
 	// An actor is hot if its cuts rewrite over hotPace stored bytes a second.
 	hotPace = 6e6
-	// followerAim is the time between a hot actor's provisional cuts. It stretches so that a node sends followerRate bytes a second of them at most.
-	followerAim, followerRate = 3 * time.Second, 400e6
+	// An actor is slowed while it is copied, so large cuts for a follower come copyShare times as far apart as that takes, within these bounds.
+	copyShare, followerSoonest, followerAim = 10, 1500 * time.Millisecond, 3 * time.Second
+	// That stretches so that a node sends followerRate bytes a second of hot actors' cuts at most.
+	followerRate = 400e6
 	// Cuts of over burstSize make a burst. Much of what it writes is gone at its end, so its commit waits for that, for burstPatience at most.
 	burstSize, burstPatience = 16 << 20, 15 * time.Second
 	// A cut waits commitGrace at most to be committed at once, which spares it the spool.

@@ -24,6 +24,8 @@ type stream struct {
 	// rewritten is what its last two cuts held, less their growth, and paces the same for each second.
 	// The lesser counts, so that one burst delays nobody.
 	rewritten, paces [2]float64
+	// copying is how long its last capture took.
+	copying time.Duration
 	// filling is [Outcome.filling] for the last, and burst says that the store lacks a large one.
 	filling, burst bool
 	// bursting is since when each cut has been one of a burst, or zero.
@@ -147,7 +149,7 @@ func (p *Plan) failsWhole() bool {
 	return slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.Whole && a.first && a.ahead })
 }
 
-// followerPeriod returns the time between the provisional cuts of each hot actor.
+// followerPeriod returns the least time between the provisional cuts of each hot actor.
 func (p *Plan) followerPeriod() time.Duration {
 	var round float64
 	for _, a := range p.actors {
@@ -155,7 +157,7 @@ func (p *Plan) followerPeriod() time.Duration {
 			round += min(a.rewritten[0], a.rewritten[1])
 		}
 	}
-	return max(followerAim, time.Duration(round/followerRate*float64(time.Second)))
+	return time.Duration(round / followerRate * float64(time.Second))
 }
 
 // commitAge returns how old the actor's last commit may get while its follower has later cuts.
@@ -186,14 +188,14 @@ func (a *Actor) commitDue(now time.Time, r Rates) time.Time {
 
 // streamDue returns when the actor's next cut is due if it goes to the follower, given when it is otherwise.
 func (a *Actor) streamDue(due time.Time, followerPeriod time.Duration) time.Time {
-	slowest := a.saved.Add(max(followerAim, min(pauseShare*a.pause, a.Interval)))
+	slowest := a.saved.Add(max(min(max(copyShare*a.copying, followerSoonest), followerAim), min(pauseShare*a.pause, a.Interval)))
 	switch {
 	case a.backoff.waits() || a.urged:
 		return due
 	case a.hot() && a.Sooner:
 		return later(slowest, a.saved.Add(followerPeriod))
 	case a.hot():
-		return later(due, a.saved.Add(followerPeriod))
+		return later(due, a.saved.Add(max(followerPeriod, followerAim)))
 	case a.size > small && a.Sooner && slowest.Before(due):
 		return slowest
 	}
