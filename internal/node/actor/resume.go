@@ -93,7 +93,7 @@ func (in *saver) noteStoredFiles() {
 	for hash := range in.savedFiles.Range {
 		hashes = append(hashes, hash.(string))
 	}
-	if slices.Sort(hashes); !slices.Equal(hashes, in.spool.storedFiles) && statefile.Save(in.path(storedFilesFile), hashes) == nil {
+	if slices.Sort(hashes); !slices.Equal(hashes, in.spool.storedFiles) && statefile.SaveUntilReboot(in.path(storedFilesFile), hashes) == nil {
 		in.spool.storedFiles = hashes
 	}
 }

@@ -3,7 +3,10 @@ package restore
 import (
 	"context"
 	"runtime"
+	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 )
 
@@ -41,3 +44,28 @@ func (w *Wave) Demand(id string, s Strategy) *engine.Demand {
 
 // NoteFailure has the actor's next restore load everything first, and so report what is wrong.
 func (w *Wave) NoteFailure(id string) { w.failed.Store(id, nil) }
+
+// longestUnsaved is how long a load on demand may leave its running actor without cuts, before it gives way to nothing.
+const longestUnsaved = 10 * time.Second
+
+// Overdue watches a load that has not begun. The function that it returns is called as the actor begins to run. That reports true once the load
+// should be hurried, or false once the load or ctx has ended. Backfills are hurried in their turns, as they would all end late if they shared the worker.
+func Overdue(d *engine.Demand) func(context.Context) bool {
+	turn, ended, hasTurn := d.Turn, d.Ended, make(chan struct{})
+	loading, end := context.WithCancel(context.Background())
+	d.Ended = func(err error) { end(); ended(err) }
+	if turn == nil {
+		close(hasTurn)
+	} else {
+		d.Turn = func(ctx context.Context) func() {
+			defer close(hasTurn)
+			return turn(ctx)
+		}
+	}
+	return func(ctx context.Context) bool {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(loading, cancel)()
+		return timers.Sleep(ctx, longestUnsaved) == nil && chans.Await(ctx, hasTurn) == nil
+	}
+}

@@ -61,3 +61,23 @@ func TestARequestIsWorthACutThatBeginsAfterItsAnswer(t *testing.T) {
 		now = now.Add(aim)
 	}
 }
+
+func TestAHotActorIsCutAsOftenAsItsCopyingAllows(t *testing.T) {
+	for copying, period := range map[time.Duration]time.Duration{20 * time.Millisecond: followerSoonest, 200 * time.Millisecond: 2 * time.Second, time.Second: followerAim} {
+		now := epoch
+		p := NewPlan(now, reference(1))
+		a := p.Join(now, Terms{Interval: 5 * time.Second, Sooner: true, Followed: true})
+		p.End(now, a, Outcome{Committed: true})
+		var cuts []time.Time
+		for ; len(cuts) < 6; now = now.Add(10 * time.Millisecond) {
+			if jobs, _ := p.Step(now, Uplink{Window: widest}); len(jobs) > 0 && p.Begin(a, 0) {
+				cuts, now = append(cuts, now), now.Add(copying)
+				p.Captured(now, a, 100e6)
+				p.End(now, a, Outcome{Provisional: true, Ahead: true, Stored: 100e6, Backlog: 1e9})
+			}
+		}
+		if got := cuts[5].Sub(cuts[4]); got != period {
+			t.Errorf("cuts that take %v are %v apart, want %v", copying, got, period)
+		}
+	}
+}

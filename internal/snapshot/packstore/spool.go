@@ -120,7 +120,7 @@ func (s *Spool) Note(n Note) error {
 	s.mu.Lock()
 	s.noted = true
 	s.mu.Unlock()
-	if err := statefile.Save(s.notePath(), n); err != nil {
+	if err := statefile.SaveUntilReboot(s.notePath(), n); err != nil {
 		return fmt.Errorf("%w: %w", ErrSpool, err)
 	}
 	return nil
