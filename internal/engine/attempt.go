@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pidns"
@@ -79,12 +78,8 @@ func (c *cutter) rush() (relax func()) {
 	if !priority.Contended() || !c.checkpoint.MayRush() {
 		return func() {}
 	}
-	done, granted := priority.Rush()
-	if !granted {
-		return done // A boosted actor would keep the processors from its own worker.
-	}
-	release := c.config.Sandbox.Cgroup().Boost()
-	return sync.OnceFunc(func() { release(); done() })
+	relax, _ = priority.RushWith(c.config.Sandbox.Cgroup().Boost)
+	return relax
 }
 
 func (c *cutter) count(pause time.Duration) {

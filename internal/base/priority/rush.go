@@ -16,10 +16,6 @@ import (
 	"github.com/stet-run/stet/internal/base/kernfile"
 )
 
-// A rush also favours whatever else the process is doing, which could keep every processor from
-// the very threads that it waits for. So after each spurt, ordinary threads get a breather.
-const spurt, breather = 40 * time.Millisecond, 8 * time.Millisecond
-
 // On a single processor, a real-time thread that polls would keep it from the thread that it waits for.
 const fewestCPUs = 2
 
@@ -30,39 +26,88 @@ var raised atomic.Bool
 
 var rush struct {
 	sync.Mutex
-	users   int
-	granted bool
+	users map[*user]bool
+	allowance
+	refused bool
+	timer   *time.Timer // For the next change between spurt and breather.
+}
+
+// A user is one call of [RushWith].
+type user struct {
+	boost   func() (release func())
+	release func() // Nil unless it is boosted.
 }
 
 // rushOver is closed when the rush ends, and nil unless it has users. It changes under the rush's lock.
 var rushOver atomic.Pointer[chan struct{}]
 
-// Rush lets the threads of the calling process preempt ordinary ones until done, which may be
-// called again. Rushes may overlap. They are not granted before [Raise], on a small host, or if it refuses.
+// Rush lets the threads of the calling process preempt ordinary ones until done, which may be called again. Rushes may overlap,
+// and all together get half of the time at most. They are not granted before [Raise], on a small host, or if it refuses.
 // A child that starts meanwhile inherits the favour, until it calls Raise or [Reset].
 //
 // A weight gives only a share of the processors: each time that a thread wakes, it may still
 // wait for a tick or two, and a pause is dozens of such steps.
-func Rush() (done func(), granted bool) {
+func Rush() (done func(), granted bool) { return RushWith(func() func() { return func() {} }) }
+
+// RushWith is Rush, and has boost favour another program for just as long as the process is real-time.
+// At other times that program could keep the processors from this one, and from all that a lease needs.
+func RushWith(boost func() (release func())) (done func(), granted bool) {
 	if !raised.Load() || runtime.NumCPU() < fewestCPUs {
 		return func() {}, false
 	}
+	u := &user{boost: boost}
 	rush.Lock()
 	defer rush.Unlock()
-	if rush.users++; rush.users == 1 {
-		over := make(chan struct{})
-		rushOver.Store(&over)
-		rush.granted = setPolicy(unix.SCHED_RR, inRush) == nil
-		go breathe(&over)
+	if len(rush.users) == 0 {
+		rush.users, rush.refused = map[*user]bool{}, false
+		rushOver.Store(new(make(chan struct{})))
 	}
+	rush.users[u] = true
+	steerLocked()
 	return sync.OnceFunc(func() {
 		rush.Lock()
 		defer rush.Unlock()
-		if rush.users--; rush.users == 0 {
-			queue()
+		u.setBoost(false)
+		delete(rush.users, u)
+		if steerLocked(); len(rush.users) == 0 {
 			close(*rushOver.Swap(nil))
 		}
-	}), rush.granted
+	}), !rush.refused
+}
+
+func (u *user) setBoost(on bool) {
+	if on && u.release == nil {
+		u.release = u.boost()
+	} else if !on && u.release != nil {
+		u.release()
+		u.release = nil
+	}
+}
+
+// steerLocked brings the threads and the boosts into line with the users and the allowance.
+func steerLocked() {
+	was := rush.spending
+	on, lasts := rush.next(time.Now(), len(rush.users) > 0 && !rush.refused)
+	if on && !was && setPolicy(unix.SCHED_RR, inRush) != nil {
+		on, was, lasts = false, true, 0 // Some threads may have been switched.
+		rush.refused, rush.spending = true, false
+	}
+	for u := range rush.users {
+		u.setBoost(on)
+	}
+	if was && !on {
+		queue()
+	}
+	if rush.timer != nil {
+		rush.timer.Stop()
+	}
+	if lasts > 0 {
+		rush.timer = time.AfterFunc(lasts, func() {
+			rush.Lock()
+			defer rush.Unlock()
+			steerLocked()
+		})
+	}
 }
 
 // Contended reports whether over half as many threads can run as there are processors.
@@ -73,26 +118,6 @@ func Contended() bool {
 	text, _ := kernfile.Read("/proc/loadavg") // Without it, a rush is the safe choice.
 	_, err := fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &runnable)
 	return err != nil || 2*runnable > runtime.NumCPU()
-}
-
-// breathe interrupts a rush now and then, until it is over.
-func breathe(over *chan struct{}) {
-	after := func(d time.Duration, set func()) bool {
-		select {
-		case <-*over:
-			return false
-		case <-time.After(d):
-		}
-		rush.Lock()
-		defer rush.Unlock()
-		if rushOver.Load() == over {
-			set()
-		}
-		return rushOver.Load() == over
-	}
-	for after(spurt, queue) && after(breather, Preempt) {
-		continue
-	}
 }
 
 // bulk has a place for each piece of bulk work that may run during a rush.

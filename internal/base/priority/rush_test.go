@@ -1,7 +1,9 @@
 package priority_test
 
 import (
+	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,5 +53,31 @@ func TestARushTakesBreathersAndEndsWithItsLastUser(t *testing.T) {
 	defer priority.Raise() //nolint:errcheck // it has worked before
 	if err := priority.Reset(); err != nil || own().Policy != unix.SCHED_NORMAL || own().Nice != 0 {
 		t.Errorf("after a reset the thread has %+v (%v)", own(), err)
+	}
+}
+
+func TestABoostLastsOnlyWhileTheProcessIsRealTime(t *testing.T) {
+	if err := priority.Raise(); err != nil {
+		t.Skip("this host refuses a higher priority:", err)
+	}
+	var boosts, releases atomic.Int32
+	count := func(calls *atomic.Int32) {
+		if attr, err := unix.SchedGetAttr(os.Getpid(), 0); err != nil || attr.Policy != unix.SCHED_RR {
+			t.Errorf("a boost begins or ends beside a thread with %+v (%v)", attr, err)
+		}
+		calls.Add(1)
+	}
+	done, granted := priority.RushWith(func() func() {
+		count(&boosts)
+		return func() { count(&releases) }
+	})
+	defer done()
+	for began := time.Now(); granted && boosts.Load() < 3; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("a long rush has had %d boosts", boosts.Load())
+		}
+	}
+	if done(); boosts.Load() != releases.Load() {
+		t.Errorf("%d boosts have had %d releases", boosts.Load(), releases.Load())
 	}
 }
