@@ -20,8 +20,8 @@ while True:
     for at in range(0, len(memory), 1 << 20):
         memory[at:at + (1 << 20)] = os.urandom(1 << 20)
     time.sleep(0.5)`)...)
-	c.Await("hot", func(a localtest.Actor) bool { return a.Generation > 0 })
-	return awaitFollower(c, "hot")
+	// It asks for no later cut, as a small disk may have room for only one.
+	return c.Await("hot", func(a localtest.Actor) bool { return a.Generation > 0 && a.FollowerAgeMS != nil })
 }
 
 func TestASpoolGivesItsRoomToActorsFiles(t *testing.T) {
