@@ -127,9 +127,18 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	if warm, err := svc.warmFor(ctx, warmName, actor); err != nil {
 		return nil, err
 	} else if warm.ID != "" {
-		return svc.create(ctx, try, actor, creation{parent: warm.ID, node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
-			return svc.forkHead(ctx, &v1.ForkRequest{}, warm.ID, 0, id, actor)
+		var forkErr error
+		a, err := svc.create(ctx, try, actor, creation{parent: warm.ID, node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
+			forkErr = svc.forkHead(ctx, &v1.ForkRequest{}, warm.ID, warm.Spec.Name, 0, id, actor)
+			return forkErr
 		})
+		if forkErr == nil {
+			return a, err
+		}
+		// A build that ended meanwhile has removed the warm actor, and this one starts afresh.
+		if now, lookupErr := svc.warmFor(ctx, warmName, actor); lookupErr != nil || now.ID == warm.ID {
+			return nil, err
+		}
 	}
 	a, err := svc.create(ctx, try, actor, creation{node: req.GetNode(), requestID: req.GetRequestId()}, func(id string, actor spec.Actor) error {
 		keys, err := svc.images.claimImage(ctx, actor)

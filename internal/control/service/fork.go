@@ -60,12 +60,12 @@ func (svc createService) forkOnce(ctx context.Context, try *request.Attempt, req
 				return err
 			}
 		}
-		return svc.forkHead(ctx, req, parent.ID, generation, id, actor)
+		return svc.forkHead(ctx, req, parent.ID, parent.Spec.Name, generation, id, actor)
 	})
 }
 
 // forkHead makes the head of a new actor from a generation of its parent, or with 0 the newest.
-func (svc createService) forkHead(ctx context.Context, req *v1.ForkRequest, parent string, generation uint64, id string, actor spec.Actor) error {
+func (svc createService) forkHead(ctx context.Context, req *v1.ForkRequest, parent, parentName string, generation uint64, id string, actor spec.Actor) error {
 	h, err := svc.term.Heads.Get(ctx, parent)
 	if err = cmp.Or(err, checkGenerationFits(ctx, svc.repo, h, generation, actor.Memory)); err != nil {
 		return err
@@ -78,9 +78,9 @@ func (svc createService) forkHead(ctx context.Context, req *v1.ForkRequest, pare
 		})
 	}
 	if errors.Is(err, heads.ErrTooManyForks) {
-		return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", h.Spec.Name, heads.ErrTooManyForks)
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", parentName, heads.ErrTooManyForks)
 	}
-	return blameGeneration(ctx, svc.term, parent, h.Spec.Name, generation, err)
+	return blameGeneration(ctx, svc.term, parent, parentName, generation, err)
 }
 
 // Forks that have the same forkSource are pinned together.
