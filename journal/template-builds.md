@@ -45,6 +45,9 @@ A suspended actor takes no memory, but resumptions are never refused. So one tha
 Its name comes of the image and the limits, so an unchanged build finds it again. Whatever changes a tag then removes those that no tag names.
 With a start command of 2 s, `run` took 2.4 to 2.5 s afresh and 0.26 to 0.35 s warm, in three runs each at a load of about 100. An unchanged warm build took 0.12 s. One such build outlived a restart of all controllers.
 
+A second model found that a `run` failed if a build removed the warm actor between its look-up and its pin. That did not happen in 43 runs beside five builds, and happened in 6 of 9 with a sleep of 3 s put there.
+Such a run now starts afresh, as 6 of 6 did with that sleep. No test forces this order. `--env`, `--inject`, other limits, `--no-cache`, a restart, `down` and `fsck` were right.
+
 ## Figures
 
 A local cluster had three cores of a machine at a load of 60 to 190, so these are upper bounds, and single runs.
