@@ -7,7 +7,7 @@
 ## What was measured
 
 That benchmark ran twice on 32 quiet cores, with a log of each step that took over 0.4 s. The branch `tried/spool-in-memory` (2c6d980d) has the log, the scripts and the switch.
-The second run also has [the follower's changes](follower-disk.md), so the columns show no single change's gain.
+The second run also has the follower's changes d03e6198 and 674bdf64, so the columns show no single change's gain.
 
 | One run each | Spools on the disk, before those changes | Spools on a tmpfs, after them |
 |---|---|---|
