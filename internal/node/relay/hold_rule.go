@@ -144,6 +144,8 @@ type holdRule struct {
 	unfounded bool
 	// stalled is when acknowledgments last waited for a silent server. Until awaited, they wait for no routine cut.
 	stalled, awaited time.Time
+	// conversing is the same for a client that sends small messages during a reply, of which the next may have the size of an update.
+	conversing time.Time
 }
 
 // next decides on the bytes that wait. The time is for linger.
@@ -164,10 +166,13 @@ func (r *holdRule) next(v holdView) (holdAction, time.Time) {
 	case acks:
 		return r.nextForAcks(v)
 	}
-	// The answers to a server's settings and pings say nothing of the client.
 	const emptyFrame, ping = recordHeader + frameHeader + addedInTLS13, 8
-	if added > 0 && added != emptyFrame && added != emptyFrame+ping && added < leastRequest && v.now.Sub(v.heard) < pause && v.now.Sub(r.requested) >= pause {
-		r.awaited = v.now.Add(awaitedFor) // It sends small messages during a reply, and the next may have the size of an update.
+	switch {
+	case added >= leastRequest: // A small part before it was its header.
+		r.conversing = time.Time{}
+	case added == 0, added == emptyFrame, added == emptyFrame+ping: // Such answers to a server say nothing of the client.
+	case !r.requested.IsZero() && v.now.Sub(r.requested) >= cutPatience+pause && v.now.Sub(v.heard) < pause:
+		r.conversing = v.now.Add(awaitedFor)
 	}
 	r.requested = v.now
 	if due := r.grown.now.Add(gather); v.now.Before(due) && v.now.Sub(r.first.now) < 10*gather {
@@ -197,7 +202,7 @@ func (r *holdRule) nextForAcks(v holdView) (holdAction, time.Time) {
 	if stalled {
 		r.stalled = v.now
 	}
-	if doubtful || nearLimit || stalled || v.now.Before(r.awaited) || v.now.Sub(r.first.now) >= ackPatience {
+	if doubtful || nearLimit || stalled || v.now.Before(r.awaited) || v.now.Before(r.conversing) || v.now.Sub(r.first.now) >= ackPatience {
 		return urge, time.Time{}
 	}
 	return linger, v.now.Add(ackStep)

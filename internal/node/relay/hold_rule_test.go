@@ -109,16 +109,31 @@ func TestASmallWindowWaitsForNoRoutineCut(t *testing.T) {
 	}
 }
 
-func TestAClientThatSendsSmallMessagesDuringAReplyWaitsForNoRoutineCut(t *testing.T) {
-	var rule holdRule
-	v := holdView{now: time.Unix(1, 0), written: 45}
-	v.heard = v.now
-	rule.next(v)
-	rule.release(v)
-	v.now = v.now.Add(time.Second)
-	v.heard, v.kind, v.written, v.input = v.now, acks, v.written+39, 5000
-	if action, _ := rule.next(v); action != urge {
-		t.Errorf("its next message gets the action %d", action)
+func TestOnlySmallMessagesDuringAReplyKeepUpdatesFromWaiting(t *testing.T) {
+	for name, row := range map[string]struct {
+		// flights are a second apart, and their parts come together.
+		flights [][]uint64
+		want    holdAction
+	}{
+		"a preface and a request":      {[][]uint64{{90, 80}}, linger},
+		"a further header with a body": {[][]uint64{{90, 80}, {60, 5000}}, linger},
+		"an answer to a ping":          {[][]uint64{{90, 80}, {39}}, linger},
+		"a small message":              {[][]uint64{{90, 80}, {45}}, urge},
+	} {
+		var rule holdRule
+		v := holdView{now: time.Unix(1, 0)}
+		for _, flight := range row.flights {
+			for _, size := range flight {
+				v.heard, v.written = v.now, v.written+size
+				rule.next(v)
+			}
+			rule.release(v)
+			v.now = v.now.Add(time.Second)
+		}
+		v.heard, v.kind, v.written, v.input = v.now, acks, v.written+48, 5000
+		if action, _ := rule.next(v); action != row.want {
+			t.Errorf("after %s an update gets the action %d, want %d", name, action, row.want)
+		}
 	}
 }
 
