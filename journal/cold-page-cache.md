@@ -86,4 +86,4 @@ The refill asked for four files at a time, with no bound on the reads under way.
 | Four files, unbounded | 4.4 to 4.8; 0.9 to 1.3 | 4.4 to 4.8; 0.8 to 1.3 |
 | Three eighths of the processors, and as many reads | 3.0 to 3.5; 0.6 to 0.7 | 5.5 to 6.1; 1.1 to 1.2 |
 
-So the first bound cost a quarter on 8 cores, and was widened to the present one. With two large files, 32 cores gave 4.0 to 4.6 GB/s either way. We did not find what stops it at 6.
+So the first bound cost a quarter on 8 cores, and was widened to the present one, which has not been timed. With two large files, 32 cores gave 4.0 to 4.6 GB/s either way. We did not find what stops it at 6.

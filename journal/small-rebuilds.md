@@ -46,6 +46,7 @@ Our machine's grace periods are too short to show that, so we added 10 ms to eac
 A start's four plugs are now also detached side by side, so that one grace period serves them.
 
 **This is a likely cause, not a shown one.** With that delay, 75 starts at once on eleven busy cores took 0.76 and 0.97 s before, and 0.87 and 0.97 after; without it, 0.80 and 0.88 against 0.98 and 0.99. Those were bound by processors.
+Our one attempt to time it on the machine with 32 cores ran into a time limit that we had set too short. The log's line `rebuilt` now gives the volume, the sandbox and the network apart, for the next.
 
 ## What many machines showed
 
