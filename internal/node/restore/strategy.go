@@ -171,7 +171,8 @@ func Choose(plan life.Plan, p Profile, now time.Time) Strategy {
 	case life.Browse:
 		s.Check, s.MayGoElsewhere = volume.IfUnknown, false
 	}
-	if p.Swapped && !hot { // Its working set is small, and the rest has a long way to go.
+	// Its working set is small, and the rest has a long way to go. A failover goes by what it has changed, as it may have just woken.
+	if p.Swapped && !hot && plan.Why != life.Recovery {
 		s.Memory = Backfill
 	}
 	if SharesFiles(plan) {
