@@ -75,7 +75,7 @@ func (s *Scheduler) relieve(n *node) {
 	if n.strain == unstrained || s.now < n.reliefAt || n.sheds() || n.StoreAway || !s.Warm() || !s.answers(n.current) {
 		return
 	}
-	if s.survey().room < s.pending() { // Actors that run nowhere come first.
+	if s.survey().room < s.pending() || n.strain == tooHot && s.Storm() { // Actors that run nowhere come first.
 		return
 	}
 	n.reliefAt = s.now + reliefGap
@@ -100,7 +100,7 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 			hot := to.hot + to.incomingHot + 1
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
 			return to.freeAfter(to.incomingMemory+to.memoryFor(need), ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
-				to.clashes(need.slots) == 0 && (n.strain != tooHot || hot < n.hot && to.Processor == n.Processor)
+				(n.strain != tooHot || hot < n.hot && to.Processor == n.Processor) && to.clashes(need.slots) == 0
 		}
 		if to := s.cheapest(need, relieves); to != nil {
 			if to.Processor != n.Processor {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -49,6 +51,9 @@ func (r *Report) whole(last []Instance) []Instance {
 			last = slices.Insert(last, i, in)
 		}
 	}
+	if len(r.Gone) == 0 {
+		return last
+	}
 	return slices.DeleteFunc(last, func(in Instance) bool { return slices.Contains(r.Gone, in.ID) })
 }
 
@@ -87,7 +92,7 @@ type Instance struct {
 	countsHot bool
 }
 
-// report takes one. If it is brief, and only adds or changes instances, the others' actors are not visited.
+// report takes one. If it only adds or changes instances, the others' actors are seldom visited. If it is brief too, nor are its standbys.
 func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 	if t.state != lease.Listed || r.Version < t.version || r.Since > t.version {
 		return
@@ -108,13 +113,17 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 		delete(s.awaited, t.owner)
 		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
 	}
-	if brief && r.Since != 0 && len(r.Gone)+len(r.Stuck) == 0 && !t.anyStuck {
+	partial := r.Since != 0 && len(r.Gone)+len(r.Stuck) == 0 && !t.anyStuck && (brief || s.now < t.sightAgainAt)
+	if partial {
 		for _, in := range r.Instances {
 			i, _ := searchInstances(t.instances, in.ID)
 			s.sight(t, s.find(in.ID), &t.instances[i], nil)
 		}
-	} else {
+	}
+	if !partial || !brief && len(t.running) != len(t.instances) {
 		s.sightAll(t, r)
+	} else if !brief {
+		s.failovers.sightStandbys(t, r)
 	}
 	for i := range t.instances {
 		t.node.weigh(&t.instances[i])
@@ -136,32 +145,26 @@ func (n *node) weigh(in *Instance) {
 	}
 }
 
-// sightEvery is how often the instances that have not changed are taken again, such as for a cut's holder that was unknown before.
+// sightEvery is about how often the instances that have not changed are taken again, such as for a cut's holder that was unknown before.
 // To do that for each report would keep the leader of 450,000 actors from all else.
 const sightEvery = 30 * time.Second
 
 // sightAll takes every instance and standby of a lease, and frees the actors that it no longer has.
 func (s *Scheduler) sightAll(t *tenure, r *Report) {
 	last, listed := t.listed, make([]listing, 0, len(t.instances))
-	partial := r.Since != 0 && len(r.Stuck) == 0 && !t.anyStuck && s.now < t.sightAgainAt
-	if !partial {
-		t.sightAgainAt = s.now + sightEvery
-	}
+	t.sightAgainAt = s.now + sightEvery/2 + time.Duration(xxhash.Sum64String(t.owner.Node)%uint64(sightEvery))
 	for i := range t.instances {
 		in := &t.instances[i]
 		for len(last) > 0 && last[0].id < in.ID {
 			last = last[1:]
 		}
 		var a *actor
-		unchanged := false
 		if len(last) > 0 && last[0].id == in.ID && last[0].actor.at == t {
 			a = last[0].actor
-			_, changed := searchInstances(r.Instances, in.ID)
-			unchanged = partial && !changed && a.epoch == in.Epoch && a.Phase == Running
 		} else {
 			a = s.find(in.ID)
 		}
-		if unchanged || s.sight(t, a, in, r.Stuck) {
+		if s.sight(t, a, in, r.Stuck) {
 			listed = append(listed, listing{in.ID, a})
 		}
 	}
