@@ -10,3 +10,5 @@ We did not let the holder's word decide alone. It keeps a cut for up to a minute
 A later cut on the same holder can still be missed for a second, but only when the store had caught up within that second.
 
 **Test.** `TestADrainWaitsForACutThatItsOwnerHasYetToReport` in `test/sim`, which fails without the fix.
+
+**What it uncovered.** Once first cuts and urgent ones went to followers, a drain with a short deadline could fail only because it kept such a cut, even with `--force`. That wait now ends at the drain's deadline, as it did after 30 s. `TestAFollowersCutFailsNoDrainAtItsDeadline` has that.

@@ -178,6 +178,14 @@ func TestADrainedFollowerMayBeSwitchedOff(t *testing.T) {
 	}
 }
 
+func TestAFollowersCutFailsNoDrainAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "2", starved)
+	a.ahead()
+	a.c.Run("fault", "slow", "worker-1") // Its owner then needs half a minute to commit.
+	a.c.Run("node", "drain", "--timeout=1s", "worker-2")
+}
+
 func TestAFollowerGetsCutsWhileACheckpointOrAMoveWaitsForTheStore(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "2", starved)

@@ -206,8 +206,8 @@ type NodeView struct {
 	// Remaining counts the actors that a drain waits for, and Reason says what holds it up.
 	Remaining int
 	Reason    string
-	// Empty says that it is drained and may be switched off.
-	Empty bool
+	// Empty says that it is drained and may be switched off. Vacated is the same, but for the cuts that it keeps as a follower.
+	Empty, Vacated bool
 	// Uninformed says that it answers, and has yet to hear that its cordon has begun or ended.
 	Uninformed bool
 	// TooOld says that its release is below the cluster's version.
@@ -259,10 +259,11 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		if len(s.unseen) > 0 { // An earlier leader may have sent one of them here.
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
 		}
+		v.Remaining, v.Vacated = len(remaining), known && !v.Uninformed && len(remaining) == 0 && !forwards
+		v.Empty = v.Vacated
 		if actor := s.failovers.reliedOn(n); actor != "" {
-			known, v.Reason = false, cmp.Or(v.Reason, "waiting for the newest cut of "+actor+" to be kept elsewhere")
+			v.Empty, v.Reason = false, cmp.Or(v.Reason, "waiting for the newest cut of "+actor+" to be kept elsewhere")
 		}
-		v.Remaining, v.Empty = len(remaining), known && !v.Uninformed && len(remaining) == 0 && !forwards
 	}
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")

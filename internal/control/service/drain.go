@@ -151,7 +151,7 @@ func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err 
 		// However short the time, an empty worker gets to say that it knows of its cordon.
 		late := time.Now().After(deadline) && !telling(d.term, d.nodes, since)
 		progress := &v1.DrainResponse{Waiting: map[string]string{}}
-		d.term.Update(func(tx leader.Tx) { empty, err = d.survey(tx, progress) })
+		d.term.Update(func(tx leader.Tx) { empty, err = d.survey(tx, progress, late || d.connections.due) })
 		if err == nil {
 			err = d.send(progress)
 		}
@@ -165,7 +165,8 @@ func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err 
 	}
 }
 
-func (d *drain) survey(tx leader.Tx, progress *v1.DrainResponse) (empty bool, err error) {
+// survey waits for the cuts that the workers keep as followers only until the deadline, since their owners have them too.
+func (d *drain) survey(tx leader.Tx, progress *v1.DrainResponse, late bool) (empty bool, err error) {
 	empty = true
 	for _, name := range d.nodes {
 		v, _ := tx.Worker(name)
@@ -174,7 +175,7 @@ func (d *drain) survey(tx leader.Tx, progress *v1.DrainResponse) (empty bool, er
 		}
 		d.surveyConnections(v, progress)
 		progress.Remaining += uint32(v.Remaining)
-		progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
+		progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && (v.Empty || late && v.Vacated)
 	}
 	d.remaining = map[string]string{}
 	for _, v := range d.enlist(tx) {

@@ -55,7 +55,7 @@ var Bugs = []Bug{
 		{"internal/node/relay/socket.go", "Discard(offset uint64) error {", "Discard(offset uint64) error { offset = min(offset, s.received())"},
 	}},
 	{"early-drain", judge.Lossless, history.Plain, times(3, "death-after-drain"), []Edit{{
-		"internal/control/service/drain.go", "empty && v.Empty", "empty",
+		"internal/control/service/drain.go", "empty && (v.Empty || late && v.Vacated)", "empty",
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
 		{"internal/node/actor/cut.go", "Hold: from.last != nil,", ""},
