@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // Draft ends the name of the file that a [Save] which was cut short leaves beside its own.
@@ -51,12 +52,17 @@ func save(path string, state any, flag int, replace func(draft, path string) err
 }
 
 // Load reads the file at path. It gives [fs.ErrNotExist] also for one that a power loss has emptied.
-func Load[State any](path string) (state State, _ error) {
+func Load[State any](path string) (State, error) { return load[State](path, false) }
+
+// LoadUntilReboot is [Load] for a file of [SaveUntilReboot]. A power loss may also have kept its length, with zeros for its bytes.
+func LoadUntilReboot[State any](path string) (State, error) { return load[State](path, true) }
+
+func load[State any](path string, unsynced bool) (state State, _ error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return state, err
 	}
-	if len(data) == 0 {
+	if len(data) == 0 || unsynced && slices.Contains(data, 0) { // JSON has no such byte.
 		return state, fs.ErrNotExist
 	}
 	if err := json.Unmarshal(data, &state); err != nil {

@@ -37,7 +37,7 @@ func (st state) save(dir string) error {
 }
 
 func loadState(dir string) (state, error) {
-	return statefile.Load[state](filepath.Join(dir, stateFile))
+	return statefile.LoadUntilReboot[state](filepath.Join(dir, stateFile))
 }
 
 // Disown forgets the sandbox that dir names, unless that is below a cgroup with the given name, and leaves it running.

@@ -40,7 +40,7 @@ func (st *state) save(dir string) error {
 
 // loadState returns the zero state if there is none.
 func loadState(dir string) (state, error) {
-	st, err := statefile.Load[state](filepath.Join(dir, stateFile))
+	st, err := statefile.LoadUntilReboot[state](filepath.Join(dir, stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return st, nil
 	}
