@@ -102,6 +102,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Keeping packs on the likely successor](followers.md)
 - [Followers on any S3 service](followers-on-s3.md)
 - [A benchmark at the customer's size](true-benchmark.md)
+- [What real agents write](real-agents.md)
 - [Hot actors: to the store, or to the successor](hot-actors.md)
 - [The wave of rebuilds](wave-of-rebuilds.md)
 - [A takeover that runs first and stores meanwhile](takeover-unheard.md)
@@ -165,11 +166,13 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A browser origin for each port](origins.md)
 - [Durable replies are held at the worker, by counting cuts](durable-replies.md)
 - [Connections through failovers](connections-through-failovers.md)
+- [A request waits for a cut](holding-sends.md)
 - [Replacing an egress node](egress-replacement.md)
 - [HTTP/2 through the gateway](http2-through-the-gateway.md)
 - [What counts as idle](idle-actors.md)
 - [Restarts, and limits that change](restart-and-update.md)
 - [A command's output is kept on a tape](command-output.md)
+- [A command's output waits for a cut](holding-output.md)
 - [Output passes through a file](output-and-a-killed-worker.md)
 - [Commands whose caller has gone](abandoned-commands.md)
 - [The packages: durable by default, and files as commands](sdks.md)

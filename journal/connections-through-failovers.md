@@ -142,7 +142,7 @@ With the flag, ssh and a WebSocket each echoed 752 messages exactly through five
 
 ## Not built
 
-- **Early cuts after a write.** They would help HTTP/2, whose clients acknowledge during a reply.
+- **Early cuts after a write.** [They have been built since](holding-sends.md).
 - **A limit on a durable actor's commits.** One that relays tokens commits back to back, as with durable replies. A limit of three a second would add 333 ms to each keystroke of a long ssh session.
 - **Slowing a hot durable actor** while its bytes wait.
 - **An egress node's replacement that ends nothing.** [It ends connections between replies](egress-replacement.md).

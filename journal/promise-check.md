@@ -1022,7 +1022,7 @@ No seed was run twice, and no limit was changed. **No run showed a lost acknowle
 - **Seed 59052** had two pauses over 100 ms, of 42: one of 117 ms at a load of 55, and one of 127 ms as the load began to rise. I did not find where that time went.
   Seeds 59055 and 59056 were run after those two had failed, with less beside them. They do not undo those failures.
 - **Seed 59008.** The false alarms were of `cutsGoOn`: a restarted worker, or one with a new follower, shows no age for a cut that still exists. The rule now remembers the newest cut that was shown.
-  The move followed 21 s in which no gateway reached a worker that had been killed and started again just before an outage. d18bb8b5 did the same in two of four directed tries, and 4dc93483 in none. I did not find the cause.
+  The move followed 21 s in which no gateway reached a worker that had been killed and started again just before an outage. d18bb8b5 did the same in two of four directed tries, and 4dc93483 in none. I did not find the cause. [A likely one was found later](bugs/a-restarted-worker-was-deaf-in-an-outage.md).
 - Four earlier runs, on a checker that was still being written, are left out. One failed on the slow store above, one passed, and two were interrupted.
 - `hot-early-outage` has no sure way to put a first cut before the follower is named, so its passes say little about find 7.
 - With limits on speed off, as in `go test`, `firstSendsWait` and `cutsGoOn` judge nothing, and `followersCutsStand` only the cuts of the last 10 s.
