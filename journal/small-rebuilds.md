@@ -58,6 +58,16 @@ A start replaced its two state files three times. `statefile.SaveUntilReboot` ex
 **Idle agents waited for all their memory,** for 1.3 to 4.5 s. Their pace was read from their last eight generations, and one that changes nothing makes none: three minutes after its start, its first was still among them.
 Generations from over 30 s before the cut no longer count.
 
+## Second reading, by a model that had not written it
+
+| Tried on a local cluster | Result |
+|---|---|
+| 20 actors started at once, suspended and resumed at once three times, and failed over twice | No two shared a device number. Each kept those of its volume and its overlays. A stranger's mounts were not tried. |
+| A killed worker's actor directories put back with every file empty, as after a power loss | It started, and its actors came back whole. |
+| The same with each file at its length, and full of zeros | **The worker did not start**, as it could not parse `sandbox.json` and `volume.json`. Those two are now read by `statefile.LoadUntilReboot`, which takes zeros for no file. A synced file that has them is still an error. No real power was cut. |
+
+By reading only: of two who detach one plug, one still fails. A wrong judgement of an actor's pace only picks another way to load it. `base/batch` gives no caller an earlier result.
+
 ## Tried, or only reasoned about
 
 | Idea | Verdict |
