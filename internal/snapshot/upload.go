@@ -165,7 +165,7 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		if g = rest; from == nil {
 			base = rest
 		}
-	} else if !how.hasty && !w.short.Load() { // It is the only compaction that an actor gets whose cuts are spooled.
+	} else if !how.hasty && !w.cramped.Load() { // It is the only compaction that an actor gets whose cuts are spooled.
 		maps.Copy(emptied, w.victims(base))
 	}
 	var moved relocation
@@ -190,6 +190,7 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		moved, err = d.empty(p, emptied, dead)
 		return d, err
 	})
+	w.cramped.Store(errors.Is(err, blob.ErrFull) || errors.Is(err, ErrMargin))
 	if err != nil {
 		return nil, err
 	}
