@@ -45,6 +45,9 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Knowing that an actor has not changed](resting-actors.md)
 - [Queues that can only be read by emptying them](consuming-reads.md)
 - [The roles outrank actors for processors](priority.md)
+- [What a pause waits for on busy cores](pauses-on-busy-cores.md)
+- [What each cut costs, and what does not lower it](cost-of-a-cut.md)
+- [Measuring a slowdown to one point](slowdown.md)
 
 ## What a restore brings back
 
