@@ -119,6 +119,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Warming the target of a move](warm-moves.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
 - [Version 5 on many machines](many-machines.md)
+- [Figures of large fleets, up to version 6](fleet-figures.md)
 - [Where the time goes](where-the-time-goes.md)
 - [How a call knows that work was lost](telling-of-losses.md)
 - [A lost zone](lost-zone.md)

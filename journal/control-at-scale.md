@@ -42,7 +42,7 @@ Creations and listings are still all the leader's work, and take its four cores 
 
 ## Results
 
-[The operators' page](../docs/operate.md#figures) has them. Two runs did worse:
+[Figures of large fleets](fleet-figures.md) has them. Two runs did worse:
 
 - On a shared machine at a load of 78, some leases ran out for up to 0.9 s while the actors were created. No actor failed over.
 - 4,000 workers joined in 7.2 s, with 2 s left of the shortest lease. Creating their 300,000 actors had not ended when the run was stopped after 300 s.

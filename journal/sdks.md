@@ -45,3 +45,8 @@ Each row is the median of five alternating runs, in ms.
 | Reading the next megabyte while the last is written. Dropped, and never committed | Write 200 MB by curl | 1,123 | 1,206 |
 
 A write through the API is still slower than `cp`: it has one megabyte in flight to the worker, and waits for each. Large output through JSON takes about twice as long as through protobuf.
+
+## E2B's tests against our Python package
+
+Of the 96 synchronous tests of E2B's package for commands, files, terminals, hosts and timeouts (E2B's commit b802997), 85 passed, on a Debian image with E2B's user and home.
+The others failed on [the listed differences](../docs/api.md#the-packages), on E2B's private fields, or for want of a wildcard domain.

@@ -67,6 +67,18 @@ Medians of 15 calls, in ms:
 | TypeScript | 6 | 3 | 5 | 27 | 140, 135 |
 | E2B's npm package | 14 | 5 | 7 | 28 | 205, 231 |
 
+## What a rule costs
+
+A Go client and server spoke HTTP/2 on one local cluster, which had three cores of a machine at a load of about 100. Each cell is the range of three runs, of 200 requests or of 200 MB.
+
+| | To a host without a rule | With one |
+|---|---|---|
+| A request on a new connection, p50 | 8 to 9 ms | 12 to 14 ms |
+| On an open one, p50 | 0.6 ms | 0.8 to 0.9 ms |
+| A download | 72 to 88 MB/s | 72 to 75 MB/s |
+
+In 50 changes of a secret under a steady caller, the server had the new value at most 2 ms after `set` had returned. One reply in HTTP/2 carries at most 512 KiB in each round trip to its server.
+
 ## Mistakes
 
 - A request was charged 256 KiB, while a stalled one could hold 2 MiB in HTTP/2's windows. The windows are now 512 and 256 KiB, and a request beyond its actor's share is refused and does not wait.

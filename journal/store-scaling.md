@@ -69,7 +69,7 @@ MinIO (2025-01-20) ran on the same machines, with TLS and two parity blocks in f
 | The same while a node freezes: p99, and the longest | 461 to 549 ms, and 720 to 1,003 | |
 
 With disks of 2 GiB that eight actors kept full, the small actors stayed under 1 s old. After something else had filled the disks for 25 s, all were saved within 3 s of there being room.
-[Operating a fleet](../docs/operate.md#commits-of-150000-actors-emulated) has the figures for 2,000 workers. `fleet load bin/stet NEW_DIR` measures three nodes on one machine.
+[Figures of large fleets](fleet-figures.md#commits-of-150000-actors-emulated) has the figures for 2,000 workers. `fleet load bin/stet NEW_DIR` measures three nodes on one machine.
 
 ## Plain S3 requests beside MinIO
 

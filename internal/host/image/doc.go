@@ -1,0 +1,7 @@
+package image
+
+// Images are read by these rules, beyond those in docs/images.md:
+//
+//   - Of several levels of amd64, the plain one is taken. Indexes may be nested four deep, and a name may have 4,095 bytes.
+//   - A whiteout hides only what lower layers hold. An image whose /run or /etc is not a directory is refused.
+//   - Times of modification are kept from 1901 to 2446, and ids over 2,147,483,646 become 65,534.
