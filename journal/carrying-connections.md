@@ -83,3 +83,53 @@ owner's address from its lease record. Asking every worker whether it runs the a
 If a move or a kill comes between the worker's `connect` and its answer, the gateway opens the connection anew, and the actor sees the first reset before any byte. That happened to 3 of 5,803 short connections through 14 moves and 10 kills, and every client was served.
 `TestConnectionsSurviveMovesRestartsAndADrain` once failed on an error that only the actor saw, so it now allows this one for its short connections.
 Someone else checked that: a client's own connection that fails before its first byte gets no echo, which still fails the test. Only openings that no client has had pass unseen, in any number.
+
+## Moved from the manual
+
+These figures are of versions 6 and earlier.
+
+From `go run ./test/streams`, between virtual machines that are joined by tunnels: workers of 8, 8 and 4 cores, and a mock server and gateway on 2. Each is one run.
+
+| | With an egress node | Without |
+|---|---|---|
+| `connect`, p50 / p99 | 13 / 50 ms | 3.2 / 21 ms |
+| A request on an open connection, p50 / p99 | 6.2 / 9.8 ms | 2.9 / 5.9 ms |
+| A download over TLS | 65 to 67 MB/s | 58 to 61 MB/s |
+| 500 streamed turns on the OpenAI and Anthropic packages, for Python and Node, with retries off | No error in 80 moves and 20 drains | No error in 100 moves |
+| A clone of 100 MB and a download of 1 GB | Right content, through a drain | Right content, through a move |
+| 200 WebSockets through a drain of their actor alone | Nothing lost or repeated; the longest wait was 0.51 s | Not run |
+| The same beside the reference worker's 75 agents, all in C | None of 946,966 messages lost or repeated; 2.9 s | Not run |
+
+### Blackouts
+
+From `go run ./test/fleet moves` on the same machines, in seconds. A client asks each agent every 20 ms, so its wait includes the agent's wait for a processor.
+The time from the last cut to the thaw is by two machines' clocks. The targets at p99 are 0.5 s, and 2 s for hot actors. Typical ones miss theirs.
+
+| Agents | Moves | Last cut to thaw, worst | A client's longest wait, worst |
+|---|---|---|---|
+| Typical, alone, with 1 GiB of memory: C, Node, Java | 6 each | 0.36, 0.39, 0.52 | 0.41, 0.44, 0.51 |
+| A quarter of the reference worker on 8 cores: idle and typical | 72 | 0.62; medians 0.22 to 0.39 | 0.69; medians 0.37 to 0.41 |
+| Its hot agent, with 1 GiB | 4 | 0.82 | 1.0 |
+| All 75 on 8 cores, in C | 75 | 1.3; median 0.48. In another run 1.7, and 2.9 for a hot one | Not measured |
+
+Moving a typical agent of 1 GiB takes 4 to 6 s in all. A hot one takes about 30 s, and is [slowed](../docs/thresholds.md#a-move) for about 7 of them.
+
+### Costs
+
+The benchmarks are `ConnectionCosts` and `EgressLoad` in `test/e2e`.
+
+| With ten connections | Version 4 | Default | Durable |
+|---|---|---|---|
+| An echo, p50 / p99 | 1.8 / 7.4 ms | 1.8 / 12 ms | 14 / 22 ms |
+| A gigabyte down, and up | 85, and 141 MB/s | 82, and 136 MB/s | 84, and 44 MB/s |
+| Pause, p50 | 3.1 ms | 2.7 ms | 2.5 ms |
+| The thaw after a failover, with its verdicts | 2.5 ms | 6.1 ms | 29 ms |
+| Most memory of the egress node, and of the worker | 59, and 222 MiB | 77, and 259 MiB | 104, and 330 MiB |
+
+These are medians of [three runs](version-5-figures.md#connections-and-replies) on 8 cores and one disk. Version 4's are from another machine, a quiet one with 32 cores.
+With 27 to 34 actors on a host, a durable handshake and request took 0.2 to 0.45 s at the median, and up to 9 s.
+
+On the quiet machine, with 200 replies of 50 tokens a second, a node spent 143 µs of processor time on each token and 3.5 ms on each new connection. A reply took 215 KiB.
+
+With durable connections none of 1,008 deaths lost a reply of 30 s, at up to 1 GiB an actor.
+At an eighth of a hot actor's size, a handshake and request took 0.38 s at the median and 0.68 s at worst, against 0.02 s by default. The full size was not measured.

@@ -118,3 +118,11 @@ The builds and random programs ran on that machine too, at [nearby commits](manu
 
 *Under shortages*, every restore is at the memory limit, with a random mix of no blocks, no inodes, no descriptors and changed rights. `e2fsck` checks every restore of the random calls.
 In another run of 150 of those programs, one restore took 287 KiB more memory than the actor had, where the test allows 256.
+
+## Moved from the manual
+
+The last run had the 293 tests from `test/zdtm` in CRIU 4.2 (its commit 2cf8f13) that need no privilege. **290 passed**, and none was restored wrongly. Each is cut twice, loses its host, and is restored on another.
+`aio00` and `aio01` need native AIO, and no order of forks rebuilds the sessions of `session02`. The random family of `session03` may be refused likewise, and `poll` differs if its failover takes over 5 s.
+
+Before every second death the suite takes all their disk, inodes and memory, lowers their limits on descriptors, and changes the modes, owners and names of their files.
+A pause can delay Vim's screen until the next key, by [a bug of Vim's](fidelity-suites-rerun.md#vim-stalls-by-itself).

@@ -41,3 +41,23 @@ Three sentences were about nodes older than version 4, which cannot join any mor
 Where "this release" was written before version 5, as for a change of the store's key, the manual now says 5. That is what it literally said; 4 may be enough.
 
 The long cells of the promises, fidelity and thresholds pages were reworded from their own text. Few of their numbers were checked against the code.
+
+## Halving the reference pages
+
+Nine pages had 34,553 words, mostly rows of special cases. They now keep what a user or operator relies on, must do or is likely to meet.
+The rare cases were moved with their wording, and were not shortened, so the repository as a whole has lost far fewer words than the manual.
+
+| Page | Words before | After | Where the rest is |
+|---|---|---|---|
+| thresholds | 7,243 | 2,514 | `doc.go` of `engine`, `node/capacity`, `node/sched` and `node/restore`. Rules that already stood beside the constants of `control/placement`, `control/lease`, `node/life`, `node/save`, `node/replica` and `engine/policy` were dropped. |
+| fidelity | 7,086 | 2,648 | `doc.go` of `engine` and `engine/nest`; [the suites' runs](fidelity-suites-rerun.md#moved-from-the-manual) |
+| store | 5,625 | 2,972 | `doc.go` of `store`; [figures and their commands](store-scaling.md#moved-from-the-manual) |
+| format | 4,705 | 2,314 | `doc.go` of `snapshot/format` and `snapshot/gc`. The page keeps all that a reader of actors needs. |
+| connections | 3,478 | 1,649 | `doc.go` of `node/relay`; [earlier figures](carrying-connections.md#moved-from-the-manual) |
+| architecture | 2,402 | 1,437 | The states of an instance were already in `node/life`. |
+| states | 1,654 | 1,186 | |
+| commands | 1,445 | 772 | `doc.go` of `node/command` |
+| glossary | 815 | 495 | The engine's words are in its `doc.go`, and the store's on its page. |
+
+The numbers of the page on thresholds were compared with the constants of those packages. Those of the other pages were carried over, and not checked again.
+The moved text follows each file's package clause, so `go doc` does not show it.

@@ -92,3 +92,35 @@ outlives one lost disk, but writes half as many bytes, and nothing is left after
 Stet's reads came from the page cache. The raw disks took synced writes of 16 MiB at 286 to 493 MB/s, and of 4 KiB in 0.5 to 1.0 ms.
 
 An idle node took 36 MiB, as one of three on loopback.
+
+## Moved from the manual
+
+Build `fleet` from `test/fleet`. `fleet load bin/stet NEW_DIR` measures commits on three local nodes. Given a cluster's `STET_DIR`, it also runs on other machines.
+
+```sh
+go test ./internal/store -run '^$' -bench Load                      # STORE_NODES=6, or STORE_CONFIG for another service
+go test ./internal/store -run '^$' -bench 'Stall|Rebuild|Idle' -benchtime 7x
+```
+
+```sh
+test/fleet/with-store.sh bin/stet 12 'fleet ready $STET_DIR
+  fleet --clients 24 --pack 4096 packs $STET_DIR
+  fleet --pack 4096 --keep 0 --count 10 --record acks packs $STET_DIR
+  kill -9 $(cat $STET_DIR/store-5.pid); fleet repair $STET_DIR store-5; fleet verify $STET_DIR acks'
+```
+
+`test/fleet/idle-store.sh bin/stet NODES [FOUNDERS]` measures idle nodes.
+
+Of the 53 cases in ceph/s3-tests (its commit 8f0ae7b) on conditions and ranges, 28 pass. The rest need copying,
+versioning, or deletion by size or time.
+
+- Rebuilding a shard reads four or six times its size over the network. By arithmetic, a node with 4.9 TB needs 2 minutes of its sources' whole links of 25 Gbit/s, and several times that in a busy store. Where repair fills the links, [commits wait behind it](bugs/redundancy-returns-slowly.md).
+
+| Service | Result |
+|---|---|
+| SeaweedFS 4.18, one process, plain HTTP | `make test-seaweedfs` passes. Of 16 writers' racing swaps, no two won together. Hot, typical and idle actors go on from their followers' cuts after their host's death, and from their checkpoints after their zone's. |
+| SeaweedFS 4.09 | Refused by the probe: two racing swaps both win. |
+| MinIO 2025-01-20, one process | Refused by the probe: it accepts a put with `If-Match` on a key that does not exist. |
+| Ceph's gateway 16.2.15, one OSD in memory | The probe passes, and each of 800 races of six swaps had one winner. Losers may get another error first, and 412 when they repeat. It refuses every quoted `If-Match`, so Stet sends no quotes. With versioning, the probe refuses it. No actor was run on it. |
+
+While one of six MinIO nodes (2025-01-20) was frozen, the others held every put for 15 to 40 s, also those of `curl`. No actor is saved meanwhile.

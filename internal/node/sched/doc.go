@@ -2,7 +2,7 @@
 //
 // A [Plan] admits jobs, and a [Window] admits the transfers that jobs make. Neither does I/O
 // or reads a clock, so a simulator drives them as they ship. [Scheduler] and [Link] put them
-// behind a lock and the real clock. docs/thresholds.md has the rules on one screen.
+// behind a lock and the real clock. docs/thresholds.md has what users see of them.
 package sched
 
 import "time"
@@ -64,3 +64,38 @@ const (
 
 // smooth moves a running average towards a sample.
 func smooth(average, sample time.Duration) time.Duration { return average + (sample-average)/8 }
+
+// The rules that the constants do not show are these.
+//
+// An actor with an --interval that has just gone quiet is cut in half the time. After a failure the next try comes in 0.7 s,
+// and then after twice as long each time. An actor that nothing has changed is not cut, and has an age of zero.
+//
+//   - How is bandwidth shared? Each actor has a balance of bytes. The worker's bandwidth accrues in equal shares to the actors
+//     whose balance is less than their last checkpoint took. A cut begins once the balance covers it. So a hot actor waits
+//     before its cut, and gets only what the others leave. One that has calmed down is noticed, and goes at once.
+//   - What is not charged? First checkpoints, whatever makes an actor larger than it has been, restores and moves. A requested
+//     checkpoint is charged afterwards, and so is the one after a cut in which the actor was still growing. The next request
+//     waits until that is paid, for a minute at most.
+//   - When does a cut begin? When its upload can start, that is, when no small upload is waiting. Moves and requests do not
+//     wait for that, and hold others up for 5 s at most. A cut of over 4 MiB also waits until the other large ones have under
+//     two windows of uploads left to send. One that fits in two windows never waits for one that does not. Its size is
+//     estimated from the last cut and the actor's growth. One cut begins for every two processors.
+//   - Who is sent first? Cuts of up to 4 MiB, which never wait for larger ones; then host files; then larger cuts, in turn;
+//     then routine commits of cuts that a follower has, one by one and small ones first; then compaction. Heads and leases
+//     never queue. If nothing gets through for 45 s, the checkpoints that wait are refused.
+//   - What runs in the background? One compaction, paid for as if it were one more actor, and one restored volume's load.
+//   - What happens after a worker's restart? Each actor's first cut has all of its memory, and waits for its turn at the store.
+//     Only once the store has failed one, or taken it at under 50 MB/s, do they go to followers.
+//   - What limits provisional cuts? A cut waits until the follower has the last. The hot actors of a worker send 400 MB/s at
+//     most. An actor at rest is cut every 3 s until it is committed, in case its follower has dropped the cut.
+//   - How large is the spool? What the store lacks, and about 40% more in dead pages. Beyond that, the emptiest packs are
+//     merged. If volumes need the room, the actor is saved at once, outside the budget, and does without until thrice as much
+//     is spare.
+//   - When is a provisional cut committed? When a commit is due, and the actor's share of bandwidth covers what the store
+//     lacks. A burst of cuts of over 16 MiB is committed once it is over, or after 15 s. An actor that has calmed after a
+//     burst, or is filling its state, may borrow for it. With over 3 GiB a commit is due within 5 s on any store. It stores the
+//     spool's large packs that are 85% live as they are, and copies the live pages of the others, while further cuts go to the
+//     follower.
+//   - What about a program or library of the host that is new to the instance? It is stored in the background. If that takes
+//     over 0.2 s, the follower is sent the file with the cut, and whoever commits that cut stores it first. If the store may
+//     lack the room for both, the follower keeps the cut before. Such a file never takes the room which that cut needs.
