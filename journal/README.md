@@ -113,6 +113,9 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [What a small rebuild costs](small-rebuilds.md)
 - [Forks share their parent's blocks](forks-share-blocks.md)
 - [Loading a hot actor's volume](loading-volumes.md)
+- [A takeover's upload](takeover-upload.md)
+- [A follower's cut outranks its caches](follower-disk.md)
+- [Committing dense packs as they are, and large packs on S3](whole-packs.md)
 - [A follower keeps a busy actor's files ready](mirrors.md)
 - [Three hot actors on one disk](three-hot-actors.md)
 - [Loading memory on demand](memory-on-demand.md)

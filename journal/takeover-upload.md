@@ -1,0 +1,63 @@
+# A takeover's upload
+
+## Problem
+
+A hot actor's successor [runs it unheard](takeover-unheard.md) until the follower's cut is committed. On a fleet that was 0.8 to 1.6 GB at 125 to 410 MB/s, for about 6 core-seconds a GB, and the actor was silent for 9 to 14 s.
+
+## The limit
+
+| For a cut of 1.3 GB | Seconds, computed |
+|---|---|
+| The lease | 1.5 |
+| Once over 25 Gbit/s, to S3 | 0.4 |
+| Twice that as shards, to Stet's own store | 0.8 |
+| The claim and the commit on S3 | 0.2 |
+
+So the silence could be 2.1 to 2.3 s. The fleet that we can borrow carries 700 MB/s, which makes that 3.6 s on S3.
+
+## Where the processor time went
+
+`BenchmarkStoringAFollowersCut` has a spool of 341 MB in which runs of four pages were rewritten. It neither encrypts nor sends. Each row is one run on one core of a busy machine.
+
+| Copied as it is | MB stored | Seconds |
+|---|---|---|
+| Only whole frames, as before | 245 | 1.22 |
+| **Frames that are half live** | 276 | 0.44 |
+| Frames that are three tenths live | 305 | 0.68 |
+| Every frame that has a live page | 340 | 0.74 |
+| Whole packs, under their own keys | 341 | 0.42 |
+
+The last four differ by less than that machine's noise. Encoding again was two thirds of the work, to save an eighth of the bytes. [The earlier choice](takeover-unheard.md#what-each-change-gains) had found only a quarter, on random chunks.
+Whole packs are also [unsafe here](whole-packs.md#which-packs-go-whole).
+
+**MD5** was the other large part on S3. Some services ignore CRC32C and some refuse it, so neither can be assumed. Large packs carry both until the service has repeated the CRC32C in an answer, or has not.
+
+## The rivals, in a death
+
+The branch `tried/takeover-upload` (9e36e362) has each behind a switch, and `rivals.sh` runs them. One hot agent of 512 MiB died twice under each, with `--as-s3` on tmpfs and the cluster on eight cores of a busy machine:
+
+| | MB | Upload after the claim, s | Silence, s |
+|---|---|---|---|
+| abb1fb0d | 379, 384 | 2.2, 1.5 | 3.4, 4.0 |
+| **Half-live frames, CRC32C and a wide window** | 484, 444 | 0.9, 1.1 | 2.7, 2.9 |
+| The same, begun at the first missed heartbeat | 488, 458 | 0.2, 0.1 | 2.0, 3.2 |
+
+**Beginning early was not kept.** It can gain 0.9 s, and in the second death the actor first ran after 3.0 s in place of 1.7. It needs a right to write a living owner's actor, and sweeps that spare those packs. Each false alarm would also send the store a gigabyte.
+
+## On a crowded successor
+
+The fleet ran 5a891f55, which has the half-live frames, CRC32C and the wide window. Six hot or bursting cuts of 0.6 to 2.0 GB took 3.3 to 8.1 s, at 130 to 280 MB/s, which is **no better than before**.
+In the three that we looked at, the successor's eight cores were all busy, with its neighbours, the rebuilds, the refill and the tunnel. The link reached 600 MB/s for a second or two, and carried almost nothing in the first second.
+Two typical neighbours took 10 s to rebuild beside such an upload, against 1 s elsewhere.
+
+So the work on frames now takes half of the processors at most, and waits behind busy actors' memory in the wave. That favours seconds lost over silence. Its gain was not measured.
+
+## The deadline
+
+With six bursts on one disk, the store took 145 MB/s, and five takeovers gave up at their deadlines of 10 to 30 s. Those actors lost 24 to 73 s, though each had been running unheard.
+An upload now goes on while its actor runs unheard and the store answers, until 45 s after the owner's last offer. That leaves 15 s of the promised minute for the last generation. Only the simulator has tried it.
+The leader still starts a rival after 35 s and 5 s for each GiB. And beyond the old deadline, one failed call still gives the cut up.
+
+## Not tried
+
+The store's put path was read and not changed. Shards and copies from workers already pass by the page cache and share their syncs. A plain S3 put makes and syncs a file on each of three nodes, which only `--as-s3` and narrow links use.
