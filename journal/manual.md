@@ -61,3 +61,22 @@ The rare cases were moved with their wording, and were not shortened, so the rep
 
 The numbers of the page on thresholds were compared with the constants of those packages. Those of the other pages were carried over, and not checked again.
 The moved text follows each file's package clause, so `go doc` does not show it.
+
+## Halving the README and the pages for users and operators
+
+Seventeen pages had 29,100 words, and now have 16,700. The tutorial and the pages for agents' authors and contributors were short already, and hardly changed. No example that a test runs was changed.
+
+| Page | Words before | After | Where the rest is |
+|---|---|---|---|
+| deploy | 5,092 | 2,806 | Settings that `stet ROLE --help` describes; `doc.go` of `control/index`, `control/revocation` and `control/service`. The changelog has what concerns older releases. |
+| cli | 3,960 | 2,049 | `--help`; `doc.go` of `control/service` |
+| operate | 3,330 | 1,526 | [Figures of large fleets](fleet-figures.md) |
+| api | 3,158 | 1,572 | The `.proto` files; `doc.go` of `control/gateway` and `control/request`; [E2B's tests](sdks.md#e2bs-tests-against-our-python-package) |
+| controls | 2,510 | 1,329 | `feed.proto`; `doc.go` of `control/feed`, `control/quota` and `control/service` |
+| security, troubleshooting, kubernetes | 3,501 | 2,209 | Mostly said in fewer words |
+| monitoring | 1,093 | 523 | Each metric's own description |
+| images, templates, secrets, density | 3,647 | 2,265 | `doc.go` of `host/image` and `control/build`; the constants of `node/reclaim`; [what a rule costs](secrets.md#what-a-rule-costs) |
+| README | 1,078 | 768 | It no longer summarizes the known issues. Its first screen says what Stet gives, loses and costs. |
+
+What was dropped as said elsewhere was compared with `--help`, the `.proto` files, the metrics' descriptions and the packages' comments. The numbers that stay were carried over, and not checked against the code again.
+Some small details have no text now outside the code and this page's history, such as how often an issued certificate is renewed, and how long a half-closed connection may be silent.
