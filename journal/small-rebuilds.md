@@ -45,8 +45,21 @@ The closing goroutine took that one slot into the kernel, and Go takes up to 20 
 Our machine's grace periods are too short to show that, so we added 10 ms to each such close. A lone start then held the lock for 23 to 26 ms. With eight slots, and a heartbeat that stops without a handover, it held it for 3 to 5.
 A start's four plugs are now also detached side by side, so that one grace period serves them.
 
-**This is a likely cause, not a shown one.** With that delay, 75 starts at once on eleven busy cores took 0.76 and 0.97 s before, and 0.87 and 0.97 after; without it, 0.80 and 0.88 against 0.98 and 0.99. Those were bound by processors.
-Our one attempt to time it on the machine with 32 cores ran into a time limit that we had set too short. The log's line `rebuilt` now gives the volume, the sandbox and the network apart, for the next.
+**That guess was not borne out.** With that delay, 75 starts at once on eleven busy cores took 0.76 and 0.97 s before, and 0.87 and 0.97 after; without it, 0.80 and 0.88 against 0.98 and 0.99. Those were bound by processors.
+
+The second reader then timed it on the quiet machine with 32 cores and Linux 6.18. The two builds differed in that commit alone (`2ed361d2`), and took turns at `wave.sh` of the branch `wip/rebuild`, less its line for the refill.
+
+| Seconds | Without it (`7f390290`, branch `tried/one-slot-builder`) | With it (`895bbb8b`) |
+|---|---|---|
+| From a worker's kill to the last thaw of its 75 actors | 2.7, 2.9, 3.7 | 5.5, 2.5, 3.0 |
+| Their sandboxes, median | 0.51, 1.03, 1.18 | 1.72, 0.79, 0.93 |
+| 100 forks at once | 2.9, 2.8, 2.8 | 4.5, 7.3, 3.1 |
+| Their sandboxes, median | 0.46, 0.59, 0.57 | 0.86, 1.11, 0.60 |
+| The last of 100 copies answers | 5.3, 2.8, 3.1 | 2.7, 2.6, 6.5 |
+| The machine's processors waited for their host, summed over the run | 23, 6, 14 | 112, 63, 87 |
+
+**It gains nothing that can be seen, and sandboxes still start at about 40 a second.** Nor is it shown to be slower: the host was busier in all three of its runs, and we do not know whether by chance.
+A lone start from an image took 0.21 to 0.28 s without it, and 0.24 to 0.31 with it.
 
 ## What many machines showed
 

@@ -58,6 +58,10 @@ With six bursts on one disk, the store took 145 MB/s, and five takeovers gave up
 An upload now goes on while its actor runs unheard and the store answers, until 45 s after the owner's last offer. That leaves 15 s of the promised minute for the last generation. Only the simulator has tried it.
 The leader still starts a rival after 35 s and 5 s for each GiB. And beyond the old deadline, one failed call still gives the cut up.
 
+**Second reading, by a model that had not written it.** No fault was found: the last offer is never later than the death, and a worker that has forgotten it gets no extension.
+On two local clusters, all store nodes were slowed to 10 Mbit/s, and the worker of an actor with 120 MiB of churning memory was killed. The actor answered after 26 and 27 s, from its last generation.
+Both uploads ended at the old deadline, presumably as no pack was answered within 5 s. So **the extension itself, and whether 15 s suffice after it, are still untried on real programs.**
+
 ## Not tried
 
 The store's put path was read and not changed. Shards and copies from workers already pass by the page cache and share their syncs. A plain S3 put makes and syncs a file on each of three nodes, which only `--as-s3` and narrow links use.

@@ -10,3 +10,5 @@ That run had no `s3-size`, so its workers knew of the shortage only from refusal
 **Fix.** Such a commit now empties packs on a short store too. After one that the store had no room for, the next goes without, so a small commit is not held up by the copies.
 
 **Tests.** `TestAnActorThatSpoolsIsCompactedWhileTheStoreIsShortOfRoom` and `TestACommitThatHasNoRoomToCompactIsMadeWithout`. The fleet's run was not repeated with the fix.
+
+**Second reading,** by a model that had not written it, and by reading only. No fault. A refusal at the margin does not stand against the next upload, since that writes less. While there is room for a commit and not for its copies, every other commit is refused.

@@ -16,3 +16,5 @@ To provoke it, a cluster had three cores. Eight actors each had three spinning t
 
 Ordinary tasks wait less, and long pauses grow. **But the lease is still lost:** the whole worker stood still, for 8 s before the fix and for 19 s after it. The cause was not traced.
 Our guess is that a real-time thread spins in Go's runtime for one that it outranks, and that is tied to its processor for the tracer's sake. We did not run this without rushes, or on more cores.
+
+**Second reading** of the allowance, by a model that had not written it, and by reading only. No fault: a stale timer only steers again, and each boost is released once. Boosts now write to cgroup files under the process's one lock on rushes, so a slow write would hold up every pause and keep the worker real-time meanwhile.
