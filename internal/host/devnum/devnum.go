@@ -18,7 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/spec"
@@ -58,29 +57,32 @@ type Set struct {
 //
 // User names whoever keeps its own actors' slots apart. A number that another has just given up is taken only if it is wanted.
 func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
-	return choose(wanted, user, func(s *Set, got []uint64) error { return s.takeOthers(got, slot) })
+	return choose(wanted, user, func(s *Set, got []uint64) { s.takeOthers(got, slot) })
 }
 
 // Take is like [Choose], but takes no others.
 func Take(wanted []uint64) (*Set, []uint64, error) {
-	return choose(wanted, "", func(*Set, []uint64) error { return nil })
+	return choose(wanted, "", func(*Set, []uint64) {})
 }
 
-func choose(wanted []uint64, user string, fill func(s *Set, got []uint64) error) (*Set, []uint64, error) {
+func choose(wanted []uint64, user string, fill func(s *Set, got []uint64)) (*Set, []uint64, error) {
 	p, err := findPool(dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	s, got := &Set{p, map[uint64]*os.File{}, user}, make([]uint64, len(wanted))
-	all, err := s.take(wanted, got)
-	if err == nil && !all {
+	err = p.inside(func() error {
+		if s.take(wanted, got) {
+			return nil
+		}
+		return errMissing
+	})
+	if errors.Is(err, errMissing) {
 		// It may have come free just now. The lock waits for whoever is plugging it.
 		err = locked(unix.LOCK_EX, p.refill)
 	}
 	if err == nil && slices.Contains(got, 0) {
-		if _, err = s.take(wanted, got); err == nil {
-			err = fill(s, got)
-		}
+		err = p.inside(func() error { s.take(wanted, got); fill(s, got); return nil })
 	}
 	if err != nil {
 		s.Close()
@@ -92,37 +94,24 @@ func choose(wanted []uint64, user string, fill func(s *Set, got []uint64) error)
 var errMissing = errors.New("a number is not in the pool")
 
 // take fills the gaps in got from wanted, and reports whether it found all that it looked for.
-// To detach a plug waits for every processor, and one such wait serves all that are detached side by side.
-func (s *Set) take(wanted, got []uint64) (all bool, _ error) {
-	plugs := make([]*os.File, len(wanted))
-	var group errgroup.Group
-	group.SetLimit(2 * run)
+func (s *Set) take(wanted, got []uint64) (all bool) {
+	all = true
 	for i, dev := range wanted {
 		if got[i] != 0 || dev == 0 {
 			continue
 		}
-		group.Go(func() error {
-			return s.pool.inside(func() error {
-				if plugs[i], _ = detach(dev); plugs[i] != nil { // Otherwise it is in use.
-					_ = os.WriteFile(userPath(dev), []byte(s.user), 0o600) // Without it, the number is only not kept.
-				}
-				return nil
-			})
-		})
-	}
-	err := group.Wait()
-	all = true
-	for i, dev := range wanted {
-		if plugs[i] != nil {
-			got[i], s.plugs[dev] = dev, plugs[i]
+		if plug, err := detach(dev); err == nil {
+			got[i], s.plugs[dev] = dev, plug
+			_ = os.WriteFile(userPath(dev), []byte(s.user), 0o600) // Without it, the number is only not kept.
+		} else {
+			all = false
 		}
-		all = all && (got[i] != 0 || dev == 0)
 	}
-	return all, err
+	return all
 }
 
 // takeOthers fills the gaps in got, and leaves other slots alone. It keeps spare numbers side by side, so that two actors rarely have any in common.
-func (s *Set) takeOthers(got []uint64, slot int) error {
+func (s *Set) takeOthers(got []uint64, slot int) {
 	const tries = 64
 	wanted := make([]uint64, len(got))
 	start, count := first+run*slot, min(run, len(got))
@@ -130,20 +119,14 @@ func (s *Set) takeOthers(got []uint64, slot int) error {
 		for i := range count {
 			wanted[i] = unix.Mkdev(0, uint32(start+i))
 		}
-		kept := false
-		err := s.pool.inside(func() error {
-			kept = try < tries/2 && slices.ContainsFunc(wanted[:count], s.keptForAnother)
-			return nil
-		})
-		if err == nil && !kept {
-			_, err = s.take(wanted, got)
+		if try >= tries/2 || !slices.ContainsFunc(wanted[:count], s.keptForAnother) {
+			s.take(wanted, got)
 		}
-		if err != nil || !slices.Contains(got, 0) {
-			return err
+		if !slices.Contains(got, 0) {
+			return
 		}
 		start, count = spare+run*rand.N((drawn-spare)/run), len(got)
 	}
-	return nil
 }
 
 // userPath is the file in the pool that names who last took dev.
@@ -193,8 +176,7 @@ func (s *Set) Make(dev uint64, mount func(release func()) (uint64, error), unmou
 		if err := errors.Join(unmount(), reclaim([]uint64{dev}, s.pool.plug)); err != nil {
 			return err
 		}
-		var err error
-		if have, err = s.take([]uint64{dev}, []uint64{0}); err != nil {
+		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {
 			return err
 		}
 	}

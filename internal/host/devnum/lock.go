@@ -169,26 +169,19 @@ func (r request) touch() {
 
 // beat shows those who wait that the gate's holder still runs, for that long or until stop. On a saturated host it may take seconds.
 func (g gate) beat(length time.Duration) (stop func()) {
-	// Stop waits for no other goroutine, as the whole machine would wait with it.
-	var mu sync.Mutex
-	var timer *time.Timer // nil once stopped
-	mu.Lock()
-	defer mu.Unlock()
-	began := time.Now()
-	timer = time.AfterFunc(patience/8, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if timer != nil && time.Since(began) < length+patience/8 {
-			_ = unix.UtimesNanoAt(int(g.file.Fd()), ".", nil, 0) // Without it, the holder is passed sooner.
-			timer.Reset(patience / 8)
+	done := make(chan struct{})
+	var beating sync.WaitGroup
+	beating.Go(func() {
+		for began := time.Now(); time.Since(began) < length; {
+			select {
+			case <-done:
+				return
+			case <-time.After(patience / 8):
+				_ = unix.UtimesNanoAt(int(g.file.Fd()), ".", nil, 0) // Without it, the holder is passed sooner.
+			}
 		}
 	})
-	return func() {
-		mu.Lock()
-		defer mu.Unlock()
-		timer.Stop()
-		timer = nil
-	}
+	return func() { close(done); beating.Wait() }
 }
 
 // awaitIdle takes the gate and its queue if, within a moment, nobody holds or wants them. A request must follow.

@@ -23,12 +23,8 @@ const (
 	enterName   = "stet-sandbox-enter"
 )
 
-// helperEnv keeps the threads of the builder's child few, for they count against the actor's limit.
+// helperEnv keeps the helpers' threads few, for they count against the actor's limit.
 var helperEnv = []string{"GOMAXPROCS=1", "GOGC=off"}
-
-// builderEnv leaves the builder a thread to run on while others wait in the kernel, as one does for each probe of the pool of device numbers.
-// Go takes up to 20 ms to notice such a wait, and the builder may have the machine's lock meanwhile.
-var builderEnv = []string{"GOMAXPROCS=8", "GOGC=off"}
 
 // init runs a helper in place of the program. It does not wait for main, because the
 // packages that are initialized after this one would take three quarters of its time.

@@ -254,7 +254,7 @@ type Builder struct {
 // directories, which takes as long as the rest of Start.
 func Launch() (_ *Builder, err error) {
 	b := &Builder{cmd: reexec.Command(builderName)}
-	b.cmd.Env, b.cmd.Stderr, b.cmd.SysProcAttr = builderEnv, &b.stderr, &syscall.SysProcAttr{Setsid: true}
+	b.cmd.Env, b.cmd.Stderr, b.cmd.SysProcAttr = helperEnv, &b.stderr, &syscall.SysProcAttr{Setsid: true}
 	b.wait = sync.OnceValue(b.cmd.Wait)
 	if b.plan, err = b.cmd.StdinPipe(); err != nil {
 		return nil, err
