@@ -59,7 +59,7 @@ The second reader then timed it on the quiet machine with 32 cores and Linux 6.1
 | The machine's processors waited for their host, summed over the run | 23, 6, 14 | 112, 63, 87 |
 
 **It gains nothing that can be seen, and sandboxes still start at about 40 a second.** Nor is it shown to be slower: the host was busier in all three of its runs, and we do not know whether by chance.
-A lone start from an image took 0.21 to 0.28 s without it, and 0.24 to 0.31 with it.
+A lone start from an image took 0.21 to 0.28 s without it, and 0.24 to 0.31 with it. So the change was reverted.
 
 ## What many machines showed
 
