@@ -29,6 +29,15 @@ One hot agent with 512 MiB of memory and as much in files, whose state compresse
 
 The fleet's next run on `--as-s3` had no refusal for disk in its first 40 failovers, though [its store filled](bugs/a-short-store-stops-the-compaction-of-spooled-actors.md) later. It had all of these and other changes, so that is no one change's gain.
 
+**The target of half the disk for 75 actors is missed: it is no smaller.** These are GB, 80 s after the start of `stet bench --actors 75 --memory 128MiB --files 48MiB --workloads c,node,python --workers 2`, in one run each:
+
+| | Store | Volumes | Copies | Mirrors | Spools | All |
+|---|---|---|---|---|---|---|
+| abb1fb0d | 18.3 | 3.8 | 4.0 | 0.4 | 0.3 | 27.8 |
+| 9e36e362 | 19.0 | 3.9 | 3.0 | 0.2 | 0.4 | 27.4 |
+
+Both were still growing. While the actors filled, the new build had up to 2.7 GB of cuts in memory.
+
 Two typical agents on `--as-s3` had 1.7 times their live size on their followers after 11 minutes, and 2.1 times in each of the store's three copies. So the store is most of a local cluster's disk, and these changes cannot halve that.
 
 ## What is worse

@@ -42,7 +42,20 @@ The branch `tried/takeover-upload` (9e36e362) has each behind a switch, and `riv
 | **Half-live frames, CRC32C and a wide window** | 484, 444 | 0.9, 1.1 | 2.7, 2.9 |
 | The same, begun at the first missed heartbeat | 488, 458 | 0.2, 0.1 | 2.0, 3.2 |
 
-**Beginning early was not kept.** It can gain 0.9 s, and in the second death the actor first ran after 3.0 s in place of 1.7. It needs a right to write a living owner's actor, and sweeps that spare those packs. Each false alarm would also send the store a gigabyte.
+**At twice that size the gain did not show.** Four clusters ran side by side on a machine of 32 cores, each on eight of them with its store. Its host withheld about two cores. Each cell has one or two deaths:
+
+| Silence, s (MB uploaded) | `--as-s3` | Stet's own store |
+|---|---|---|
+| abb1fb0d | 4.5, 6.2 (795, 798) | 4.8 (651) |
+| As kept | 4.3, 5.4 (922, 1,114) | 5.2 (542) |
+| The same, merging every frame with a dead page | 3.6 (785) | |
+| The same, with whole packs | | 3.1 (224) |
+| The same, begun early | 3.1 (925) | 2.1, 3.5 (240, 274) |
+
+Uploads on S3 ran at 185 and 290 MB/s before, at 325 and 365 as kept, and at 450 with merging. Deaths that had nothing to upload are left out.
+Where the store's three copies share the cores, each byte costs more than its encoding, so merging may be the better choice there. These runs are too few to tell. The branch also has a rule that merges only while the link is what the upload waits for. It was never run, and is the next thing to try.
+
+**Beginning early was not kept.** It can gain 0.9 s, and was the quickest in most deaths. But in the second death of the first table the actor first ran after 3.0 s in place of 1.7. It needs a right to write a living owner's actor, and sweeps that spare those packs. Each false alarm would also send the store a gigabyte.
 
 ## On a crowded successor
 
