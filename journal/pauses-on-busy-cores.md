@@ -49,4 +49,4 @@ That fits the checker's 119 and 127, but its runs were not repeated for this.
 | The boost leaves a debt | The gaps were the same without it, and without a rush. |
 | The roles' weight of 28 | With 3 in its place, a ticking actor's gaps fell from 31 to 18 at p90, and a spinning one's did not. With 1, two fifths of the cuts were lost. It stays. |
 
-A rush can still cost a worker [its lease](bugs/rushes-without-a-gap.md).
+**Rushes on two or three processors were taken back,** as one can cost a worker [its lease](bugs/rushes-without-a-gap.md). The figures from so few cores have rushes, and stand in for larger hosts. Such small hosts keep the first table's first row.

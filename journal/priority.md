@@ -78,7 +78,7 @@ the actor whose answer it awaits. So copying ahead gives way to a pause, and aft
 At first the boost did not depend on the rush. The engine's tests, whose process is not raised, then had pauses of up to 1.7 s on 2 cores, and two failed.
 We blame the boosted actor for starving its own worker. Now there is no boost without a rush, and nothing is real-time on a host with under 4 processors; we did not try the two apart.
 
-A rush could at first [fail to end](bugs/a-rush-that-cannot-end.md). [Later](pauses-on-busy-cores.md) it came to hosts with two processors, and [breathers grew](bugs/rushes-without-a-gap.md).
+A rush could at first [fail to end](bugs/a-rush-that-cannot-end.md). [Later](pauses-on-busy-cores.md) compression gave way to it, and [breathers grew](bugs/rushes-without-a-gap.md).
 
 The weights on a host with cgroup v2 alone have not been tried.
 

@@ -14,7 +14,19 @@ To provoke it, a cluster had three cores. Eight actors each had three spinning t
 | 500 | 792 | 100, 382 | 28 | 32, 28 | 1 of 1 | **1 of 2** |
 | 900 | 2,970, 5,588 | 223, 1,170 | 53, 61 | 110, 74 | 2 of 2 | **2 of 2** |
 
-Ordinary tasks wait less, and long pauses grow. **But the lease is still lost:** the whole worker stood still, for 8 s before the fix and for 19 s after it. The cause was not traced.
-Our guess is that a real-time thread spins in Go's runtime for one that it outranks, and that is tied to its processor for the tracer's sake. We did not run this without rushes, or on more cores.
+Ordinary tasks wait less, and long pauses grow. **But the lease is still lost:** the whole worker stood still, for 8 s before the fix and for 19 s after it.
 
-**Second reading** of the allowance, by a model that had not written it, and by reading only. No fault: a stale timer only steers again, and each boost is released once. Boosts now write to cgroup files under the process's one lock on rushes, so a slow write would hold up every pause and keep the worker real-time meanwhile.
+## The standstill, which is open
+
+| Build | Cores | Rushes | Runs that lost the lease, with 500 to 900 threads in each actor |
+|---|---|---|---|
+| abb1fb0d, and this one | 3 | No | 0 of 4 |
+| Those between | 3 | Yes | 6 of 11 |
+| d18bb8b5 | 4 | Yes | 0 of 2 |
+| This one, and the one just before | 4 | Yes | **2 of 5**, for 13 and 17 s |
+
+So hosts with under four processors have no rush again. The runs are too few to say whether d18bb8b5 is free of it, and the machine's load was 100 to 500. No run had more cores.
+
+The process logs nothing and renews nothing, while an ordinary task beside it runs. One look, at a silence of a second, found no real-time thread, and one runnable thread that was tied to its processor for the tracer's sake.
+We guessed at a raw system call in the switch of priorities, and took that out; the next run stood still too. Two guesses are left: Go stops the world for a tied thread that is starved, or for a raw `send` to the tracer that blocks.
+There is no test, as it shows only by chance.

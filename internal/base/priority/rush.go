@@ -16,8 +16,8 @@ import (
 	"github.com/stet-run/stet/internal/base/kernfile"
 )
 
-// On a single processor, a real-time thread that polls would keep it from the thread that it waits for.
-const fewestCPUs = 2
+// With fewer processors than this, real-time threads soon hold them all, and the worker can lose its lease. See journal/bugs/rushes-without-a-gap.md.
+const fewestCPUs = 4
 
 // The real-time priorities of the threads in a rush, and of those that it needs to end.
 const inRush, aboveRush = 1, 2
@@ -189,4 +189,13 @@ func switchThreads(set func(tid int) error) error {
 		return set(tid)
 	})
 	return errors.Join(err, set(monitor()), set(self))
+}
+
+// setThread keeps the thread's nice value.
+func setThread(tid int, policy, priority uint32) error {
+	level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
+	if err != nil {
+		return err
+	}
+	return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
 }
