@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The last section](#the-one-save-path) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last section](#holds-calm-cuts-and-cuts-in-memory) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -1028,3 +1028,72 @@ No seed was run twice, and no limit was changed. **No run showed a lost acknowle
 - With limits on speed off, as in `go test`, `firstSendsWait` and `cutsGoOn` judge nothing, and `followersCutsStand` only the cuts of the last 10 s.
 
 Not checked: separate machines, a real outside S3 service, actors of over 600 MiB, coded packs, `--direct` and zones with bursty actors, and the feed as a channel of an unheard instance.
+
+## Holds, calm cuts and cuts in memory
+
+A model that had written none of the changes since abb1fb0d ran these. **No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte, a stuck actor, or a word of an unheard instance.**
+But five of the six runs on adeca46f failed, and 3 of the 588 failovers in its four long runs lost a cut that a follower had. No rule or limit was changed, and no seed was run twice.
+
+### What the promises now say
+
+- Promise 5 gives a follower up to 45 s from the death while its upload advances, where it gave 30 s. Its 60 s stand.
+- An actor that does little is cut every 2.5 s, where it was 0.7 s. No promise bounded that, and `cutsGoOn` sees only 15 s.
+- A follower's cut may be only in its memory. It never counted as saved, and the judge already excused its loss to a fault of the follower.
+- Holds promise nothing but to change no byte and to end. Fifteen rows are new in the list: D40 to D45, C16, X8, X9, F11, F12, T18 to T20 and U8.
+- The planted bugs `no-fence` and `load-hides-writes` were fitted to new code, and both were caught again. The others were only seen to apply.
+
+### Runs
+
+The first three had three shared cores. The six on adeca46f had 16, five clusters at a time, beside the project's suites: the load on 32 cores was 97 to 675, and 236 at the median.
+The last two ran side by side on those 16, at a load of 125 to 630 in four samples.
+
+| Commit | Seed | Store | Stories | Faults | Unheard runs met | Pause, p99 (as workers report it) | Longest failover | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 19d3e7c7 | 61001 | S3 | Bursty | 50 | 8 | **422 ms** (31) | 18 s | **Failed:** pauses |
+| Just before 64dab018 | 61002 | Own | Bursty | 72 | 6 | 99.7 ms (61) | 19 s | Passed |
+| 782f9d35 | 61003 | Own | The usual ones, with errands | 18 | 0 | 69 ms (29) | 35 s | Passed |
+| adeca46f | 61011 | Own | Bursty | 200 | 18 | **121 ms** (58) | 24 s | **Failed:** pauses, find 2 |
+| adeca46f | 61012 | Own | Bursty | 203 | 17 | **144 ms** (61) | 27 s | **Failed:** pauses |
+| adeca46f | 61013 | S3 | Bursty | 200 | 39 | **130 ms** (51) | 25 s | **Failed:** pauses, finds 1 and 2 |
+| adeca46f | 61014 | S3 | Bursty | 201 | 39 | **133 ms** (65) | 20 s | **Failed:** pauses, find 3 twice |
+| adeca46f | 61015 | Own | `upgrade` from d18bb8b5, bursty | 13 | 0 | 82 ms (71) | None | Passed |
+| adeca46f | 61016 | Own | The usual ones, with errands | 32 of 150 | 0 | 52 ms (26) | 18 s | **Failed:** find 4. Interrupted to save memory, before its verdict was known |
+| d9b2bcda | 61021 | Own | The usual ones, with errands | 129 | 0 | 21 ms (22) | 13 s | Passed |
+| d9b2bcda | 61022 | S3 | Bursty | 118 | 20 | 83 ms (33) | 32 s | Passed |
+
+A bursty run has 16 to 73 pauses, so its p99 is its longest. The medians on adeca46f were 12 to 15 ms in the four long runs. The last two runs do not undo the failures, and their code mends none of them.
+
+### Finds
+
+| | What happened | Cause |
+|---|---|---|
+| 1 | A follower gave up its cut as the store came back from an outage of 13 s, and 17 writes, or about 2 s, were undone. It had had under 2 s in which to store it. | From the logs, and shown in the simulator. The upload failed late in the outage, which cancelled the read beside it. The next read waited for the store and succeeded, and only a failed one gave the time back. That code is older than abb1fb0d. |
+| 2 | Twice an actor went on from a follower's earlier cut, and lost 14 and 6 writes that `inspect` had shown on a follower. | Inferred, as logs do not name followers. Each owner died within 0.4 s of showing a new cut, seconds from a change of leader, and one had just shown none, as after a change of follower. The simulator loses the cut every time in that order: a new leader cannot tell which of two holders began last. |
+| 3 | Two moves failed with `aborted` for a failover that had ended before they began, 12 and 19 s after its death. One lost nothing. In the other a later failover fell within the call, and the error named the earlier. | Not found. Each came within 3 s of a kill of all three controllers. It resembles `ALeaderWithoutItsCalendarBlamesAnEarlierLoss`, but no machine had rebooted. |
+| 4 | Four connections stood still for 10 s in two moves, and a request to a sleeper timed out after 10 s. | Within one minute, sandboxes took 3 to 12 s to start in all five clusters. A later sample showed threads waiting for the kernel's lock on networks. That is the known `ASlowTargetStallsAMovesConnections`. |
+
+The commit "Leave out an outage that ends just after a takeover's upload has failed" mends find 1, with a test that fails without it. It is on the branch `wip/check`, with a test that shows find 2, and no run of the checker has had it.
+
+### Verdicts
+
+`check verdicts` had the eight histories from adeca46f on, and no log of tests. Of 191 promises, 60 were kept, and 39 in part, as the rest of their judges are tests.
+
+| Promises | Verdict |
+|---|---|
+| B6 | **Broken** at that load |
+| D38 | **Broken** by finds 1 and 2 |
+| D5 | Marked as **broken** by find 3, which is a false report and no ended instance |
+| C6, G4, R3 | **Broken** by find 4. D3, C1 to C3, C5, C12, C15 and C16 share its rule, and no byte was wrong |
+| D11, D14, D16 to D21, D24 to D28, D34, D41 to D45; S7, S8, S11 to S20, S22; G6 to G8; C4, C7, C10, C11, C13, C14; A8, A14, A15, A17 to A19, A24 to A26; X7, X9, L2, L3, R5; F6, F9 to F11; T4, T7 to T20; P5, P6, U4, U7 | No verdict: they have only tests, or stories that these runs did not draw |
+
+So no record has secrets, swap, or a first cut on a follower as such. The checker's throttle is so slow that no upload should count as advancing, so it does not aim at the 45 s either.
+Nor were these run: coded packs, `--direct`, `upgrade-reversed`, `earlier.sh`, `directed.sh`, the `huge` actor, and separate machines.
+
+### Second readings
+
+| Change | Result |
+|---|---|
+| Warm templates, 13dbaa32 | [One race](template-builds.md), now mended |
+| The owner of what `stet cp` copies, 12ca1f3f | Right for set-id files, links and read-only directories, in a new and in an existing directory |
+| Held output at an exit, 74acd508 | Its last line was also shown before a restart and a suspension. The rule for small windows was only read |
+| Node tokens, 3cae8990, and grants, cb15c5c1 | No fault, by reading only |
