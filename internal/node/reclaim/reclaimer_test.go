@@ -43,6 +43,7 @@ func TestAShortagesMeasuresEndWithItOrWithTheInstance(t *testing.T) {
 			for range 2 {
 				r.step(t.Context(), critical, m)
 				time.Sleep(glance)
+				synctest.Wait()
 			}
 			if !g.braked || !g.spared || taken != piece {
 				t.Errorf("%d bytes were taken from %+v", taken, g)

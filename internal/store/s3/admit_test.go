@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,8 @@ import (
 )
 
 func TestAdmissionFollowsTheLag(t *testing.T) {
+	// A bubble's timers share one context of the race detector, which crashes if a timer of no duration fires on one thread while others fire on another.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var lag atomic.Int64
 		a := newAdmission(requestsPerCore, false, func() time.Duration { return time.Duration(lag.Load()) })
