@@ -57,3 +57,46 @@ Creations and listings are still all the leader's work, and take its four cores 
 ## 450,000 actors
 
 Do the leader and a gateway hold 225 actors with followers on each of 2,000 workers, through a drain of 60 and a lost zone? One machine cannot tell, as the emulators and the store starve the leader at a third of that. The smallest cluster has about 34 machines of 8 cores.
+
+**They do not, on the machines that we had.** The fleet held until about 350,000 actors, and no lost zone met its 15 s.
+
+`fleet emulate` ran 2,010 workers on 15 machines of 8 cores. 15 more held a store with `--as-s3`, three the controllers, and one a gateway, which had every route and no requests. Some hosts withheld half of their cores.
+Actors committed each minute, and 40% were busy. They reported cuts as real ones do, but sent none, so a takeover stored nothing.
+
+| Run | What happened |
+|---|---|
+| 172,000 actors, at addbf8d9 with the first form of deferral | Creation had slowed to 800 a second, with the leader's lock held for 65% of the time. The leader's zone was then lost in a drain of 60. A new leader took 12.8 s, and the leases had ended after 19.9. Hot actors ran after 26 s at the median and 30 at p99, typical ones after 38 and 65, and idle ones after 42 and 65. The drain listed no loss, and only the zone's leases ended |
+| 360,000, with the changes below | The store's commits took seconds, and creation stalled. Six minutes later **the leader was killed for using 32 GB**. We had restarted the other two controllers meanwhile. A new leader had all workers again within two minutes |
+| Then a zone without the leader was lost, in a drain | Five store nodes were still catching up. After 90 s, about 4,000 of some 48,000 busy actors ran, and the drain had not ended |
+
+We lost both leaders' logs of the second run, and no heap profile came back. So **neither the 32 GB nor the stalled failover is explained.** No heads were read back in either run.
+
+| What did not hold | Change | Its share of the leader's lock, before and after |
+|---|---|---|
+| On S3 each commit changes an actor's report twice, so nearly every renewal has one. The leader visited all of a worker's actors for each | It takes only the changes, and all about every 30 s. Our first try still touched each actor, and saved only two fifths | 47% at 170,000 actors; 28% at 180,000; 13% at 340,000 |
+| Each report listed every cut that the worker holds | They are left out while they are the same | 3% at 12,000 actors; not seen after |
+| A round of followers held the lock from start to end | It lets go every few milliseconds | Unchanged in sum |
+| A round named at most 4,096 followers, so a new leader knew few actors as busy | Only searches for a better follower are that limited | Not measured |
+| A drain searched 256 workers for each target during a zone's loss | It waits for the busy actors | 20%; not seen after |
+| With seven hot actors on each worker, all searched for a better place, and tried the dearest test first | It comes last, and not in a storm | 23%; not measured |
+| All of a lost zone's actors waited in one queue | Others wait for the busy ones, for up to 20 s. A new leader tells them by their named followers | The order held in the first run for hot actors, which alone had been named |
+
+A failover costs the leader about 1.2 ms, so 60,000 busy actors need 9 s of eight cores, after the 5 s for which a zone is doubted. With the cut's age, 15 s needs a larger leader even if all else goes well.
+
+Leads, in order:
+
+1. Repeat with the leader's heap profiled. Calls that wait for a slow store or for etcd are not bounded in number.
+2. In the last loss, a fifth of the leader's time went to handshakes with the store, and a tenth to the drain, which reads the head of every actor that has changed. It widens to 1,024 reads when the store is slow.
+3. A new leader loads the whole index, with the feed's backlog in one of its eight ranges.
+4. Use a store twice as large. A cloud's S3 would neither saturate nor lose a third of its nodes.
+
+### A host's own limits
+
+These are from reading, with no worker of 225 real actors.
+
+| Limit | At 225 actors |
+|---|---|
+| conntrack's buckets | The worker raised only the number of flows, to 3.75 million. With the default of 262,144 buckets a chain would hold 29 entries, and the kernel may drop a flow at 50. The worker now raises the buckets too, to a million |
+| The neighbour table | Actors' links use no ARP |
+| Device numbers | A worker has 11% of the 2,048 sets taken, so as many actors cannot go to a follower that was found by hash. Busy ones are dealt another |
+| The fence's table | 4,096 actors |

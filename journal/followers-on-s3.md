@@ -35,7 +35,7 @@ The directory remembers `--as-s3` by naming no `store-peers`, as a real one woul
 
 A slow follower is found by its owner and replaced for that one actor, since the owner may be the slow one. The waits double, so an owner that complains of everyone gets at most five in ten minutes.
 
-`BenchmarkARoundOfFollowers` has 150,000 actors on 2,000 workers. A round comes once a minute, and at each loss of a follower. These are two runs each, at a load of 44 on 32 cores:
+`BenchmarkARoundOfFollowers` then had 150,000 actors on 2,000 workers. A round comes once a minute, and at each loss of a follower. These are two runs each, at a load of 44 on 32 cores:
 
 | | de328d9d, on its own store | 986f8368 |
 |---|---|---|
@@ -45,6 +45,22 @@ A slow follower is found by its owner and replaced for that one actor, since the
 | Writes to the index, once | 6,082 in one round | 60,286 in 15 |
 
 That leaves out the reports, in which each actor's holder comes and goes at each commit. No fleet of that size was run.
+
+### Scattering a death
+
+In a fleet run, one successor took 11 or 14 of a death's actors. Its logs were gone, so we looked for every way in the code, and closed three:
+
+| Way | Now |
+|---|---|
+| Each worker that had lagged was passed over for five minutes. In a zone of six the last one followed all, and then lagged too | Lagging counts for nothing once over a third of a zone have |
+| Actors that passed their followers over all went to the emptiest worker. One on its way counted for 3% of a worker, so 13 came before it looked as full as the others | Each counts for two processors. In the test an empty worker gets 4 to 7 of 15, among five |
+| Followers were chosen without a look at their load | A saturated one counts as three busy siblings, and so does a hot sibling. The least loaded of equals is chosen, by processors and disk |
+
+A limit on the actors of one owner that a worker follows was not built. Idle ones go by hash, which needs no writes, and a limit would move their copies whenever a neighbour arrives.
+In the next run on `--as-s3`, the most that one of five successors took was 2 to 4 of 9 actors at first, and 7 to 9 of about 20 at the end. A worker that had returned empty was among them. The changes were not measured apart.
+
+**Replacing a slow follower did harm there.** A hot actor's deliveries took 3 to 7 s, so its follower counted as slow. The next needed 10 to 15 s for its first cut, and so was slow too. Cuts were up to 25 s old.
+A follower now has time for the actor's files as well, and stays while its cut is younger than a new one's would be.
 
 ## The bill
 
