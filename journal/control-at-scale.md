@@ -100,3 +100,5 @@ These are from reading, with no worker of 225 real actors.
 | The neighbour table | Actors' links use no ARP |
 | Device numbers | A worker has 11% of the 2,048 sets taken, so as many actors cannot go to a follower that was found by hash. Busy ones are dealt another |
 | The fence's table | 4,096 actors |
+
+One more run of that size asks whether the changed leader meets 15 s with 150,000 actors and followers, on a store that it does not saturate.
