@@ -83,11 +83,27 @@ We lost both leaders' logs of the second run, and no heap profile came back. So 
 
 A failover costs the leader about 1.2 ms, so 60,000 busy actors need 9 s of eight cores, after the 5 s for which a zone is doubted. With the cut's age, 15 s needs a larger leader even if all else goes well.
 
+### 150,000 with followers
+
+A third run asked whether adeca46f meets 15 s at the old size. It had 18 store nodes and 12 emulators, and commits every 30 s. A drain of 60 workers alone took 64 s, and succeeded. The leader's zone was then lost in another.
+
+| Seconds from the fault | Median | p99 | Worst |
+|---|---|---|---|
+| A new leader | 7.6 | | |
+| The zone's 672 leases ended, and no other | 13.7 | 13.8 | 13.8 |
+| Its 19,800 busy actors ran | 19.3 | **23.2** | 92 |
+| Its 30,000 idle ones ran | 30.1 | 36.7 | 92 |
+
+So the busy ones do go first, and take 9 s once the leases have ended. What they lose is that time and the age of their followers' cuts, which the emulator lacks.
+**This is worse than [the 17.8 s of an earlier release](many-machines.md#150000-emulated-actors),** which had twice the store and over twice the emulators, and no followers. We did not run the two in turn.
+From the 40th second on, living workers kept falling silent, and 18,000 standbys were ordered for nothing. Some emulators' hosts withheld 3 to 4 of 8 cores. Four actors were evicted from living workers, and the drain had not ended after 110 s.
+The leader's heap was 1 GB. Only 2,772 heads were read back in our time limit, and those were right.
+
 Leads, in order:
 
-1. Repeat with the leader's heap profiled. Calls that wait for a slow store or for etcd are not bounded in number.
-2. In the last loss, a fifth of the leader's time went to handshakes with the store, and a tenth to the drain, which reads the head of every actor that has changed. It widens to 1,024 reads when the store is slow.
-3. A new leader loads the whole index, with the feed's backlog in one of its eight ranges.
+1. Repeat the larger run with the leader's heap profiled. We guess that calls pile up while they wait for a slow store or for etcd.
+2. In the loss at 360,000, a fifth of the leader's time went to handshakes with the store, and a tenth to the drain, which reads the head of every actor that has changed. It widens to 1,024 reads when the store is slow.
+3. A new leader loads the whole index, with the feed's backlog in one of its eight ranges. The leases then end 6 to 7 s later still.
 4. Use a store twice as large. A cloud's S3 would neither saturate nor lose a third of its nodes.
 
 ### A host's own limits
@@ -100,5 +116,3 @@ These are from reading, with no worker of 225 real actors.
 | The neighbour table | Actors' links use no ARP |
 | Device numbers | A worker has 11% of the 2,048 sets taken, so as many actors cannot go to a follower that was found by hash. Busy ones are dealt another |
 | The fence's table | 4,096 actors |
-
-One more run of that size asks whether the changed leader meets 15 s with 150,000 actors and followers, on a store that it does not saturate.
