@@ -113,6 +113,26 @@ func TestATakeoversDeadlineLeavesOutAnOutageThatItsUploadOutlasts(t *testing.T) 
 	}
 }
 
+// The upload fails so late in an outage that the next read of the head succeeds.
+func TestATakeoversDeadlineLeavesOutAnOutageThatEndsAfterItsUploadHasFailed(t *testing.T) {
+	for seed := range uint64(29) {
+		s, owner, follower := streaming(seed)
+		s.SlowUploads, s.WarmTime = time.Hour, time.Minute
+		owner.Kill()
+		runUntilStep(s, follower, life.Upload, 20*time.Second)
+		s.Run(time.Duration(seed) * time.Second)
+		s.StoreDownUntil = s.now + 10800*time.Millisecond
+		s.Run(10500 * time.Millisecond)
+		s.Fails, s.SlowUploads = failUploads, 0
+		s.Run(200 * time.Millisecond)
+		s.Fails = nil
+		s.Run(2 * time.Minute)
+		if checkSettled(t, s, seed); s.Adoptions != 1 {
+			t.Errorf("seed %d: the cut is lost", seed)
+		}
+	}
+}
+
 func TestATakeoverThatRunsUnheardAndAdvancesGoesOnWithinItsMinute(t *testing.T) {
 	for _, c := range []struct {
 		needs     time.Duration

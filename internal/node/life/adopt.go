@@ -39,6 +39,8 @@ type adoption struct {
 	// until is when it stops trying.
 	until    time.Duration
 	refusals int
+	// storeAway says that the last read beside the upload has failed.
+	storeAway bool
 	// claimed is zero until the head is the worker's. Stored is the cut as its upload has left it.
 	claimed heads.Head
 	stored  heads.Provisional
@@ -133,7 +135,7 @@ func (a *adoption) claim(s Step) {
 func (a *adoption) left() time.Duration { return a.until - a.node.now }
 
 // readAfterOutage reads the head after a step has failed. It reads until the store answers or the owner's lease lapses.
-// If a read has failed, the store's return gives back the time that was left when that step began.
+// If a read has failed, now or last beside that step, the store's return gives back the time that was left when that step began.
 func (a *adoption) readAfterOutage(owner heads.Owner, left time.Duration, then func(Result)) {
 	var read func(outage bool)
 	read = func(outage bool) {
@@ -148,7 +150,8 @@ func (a *adoption) readAfterOutage(owner heads.Owner, left time.Duration, then f
 			then(r)
 		})
 	}
-	read(false)
+	read(a.storeAway)
+	a.storeAway = false
 }
 
 // begin starts both lanes, on a head that names the worker.
@@ -164,6 +167,7 @@ func (a *adoption) upload() {
 		a.dropAside()
 		if r.Err == nil {
 			a.stored = r.Provisional
+			a.storeAway = false
 			a.commit()
 			return
 		}
@@ -183,7 +187,7 @@ func (a *adoption) watch(upload *Step, least time.Duration) {
 		if r.Err == nil {
 			away = max(0, away-2*watchEvery)
 		}
-		a.until, least = a.until+away, least+away
+		a.until, least, a.storeAway = a.until+away, least+away, r.Err != nil
 		works := a.state == Unheard && !a.spoiled && r.Advancing && r.OfferAge < lastAdoption
 		if (works || a.node.now < max(a.until, least)) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
 			a.watch(upload, least)
