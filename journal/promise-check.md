@@ -1072,7 +1072,7 @@ A bursty run has 16 to 73 pauses, so its p99 is its longest. The medians on adec
 | 3 | Two moves failed with `aborted` for a failover that had ended before they began, 12 and 19 s after its death. One lost nothing. In the other a later failover fell within the call, and the error named the earlier. | Not found. Each came within 3 s of a kill of all three controllers. It resembles `ALeaderWithoutItsCalendarBlamesAnEarlierLoss`, but no machine had rebooted. |
 | 4 | Four connections stood still for 10 s in two moves, and a request to a sleeper timed out after 10 s. | Within one minute, sandboxes took 3 to 12 s to start in all five clusters. A later sample showed threads waiting for the kernel's lock on networks. That is the known `ASlowTargetStallsAMovesConnections`. |
 
-The commit "Leave out an outage that ends just after a takeover's upload has failed" mends find 1, with a test that fails without it. It is on the branch `wip/check`, with a test that shows find 2, and no run of the checker has had it.
+The commit "Leave out an outage that ends just after a takeover's upload has failed" mends find 1, with a test that fails without it. No run of the checker has had it. Find 2 is the known issue `ANewLeaderTakesTheCutOfAReplacedFollower`.
 
 ### Verdicts
 
