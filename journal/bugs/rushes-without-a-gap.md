@@ -27,6 +27,9 @@ Ordinary tasks wait less, and long pauses grow. **But the lease is still lost:**
 
 So hosts with under four processors have no rush again. The runs are too few to say whether d18bb8b5 is free of it, and the machine's load was 100 to 500. No run had more cores.
 
+The three builds then ran side by side, each on four cores of a calmer machine, with 700 threads in each actor. This one lost the lease in 0 of 6 runs, abb1fb0d in 1, and d18bb8b5 in 0.
+So it is older than these changes, and rare. An attempt just before, with six clusters, used up the machine's process ids. Leases were lost in 5, 3 and 2 of 8 runs there, in the same order, but forks and new threads were failing too.
+
 The process logs nothing and renews nothing, while an ordinary task beside it runs. One look, at a silence of a second, found no real-time thread, and one runnable thread that was tied to its processor for the tracer's sake.
 We guessed at a raw system call in the switch of priorities, and took that out; the next run stood still too. Two guesses are left: Go stops the world for a tied thread that is starved, or for a raw `send` to the tracer that blocks.
 There is no test, as it shows only by chance.
