@@ -7,8 +7,8 @@ cd "$(dirname "$0")/../.."
 . test/kernels/cluster.sh
 memory=1792M actors=(agent-{1..8})
 small='stage-memory: 64MiB' plain=$'\nswap: any'
-# shellcheck disable=SC2016 # The machine expands it.
-in_memory='modprobe zram && ln -s $(zramctl --find --size 6G) /swap' on_disk='fallocate -l 7G /swap'
+# zramctl would first reset the new device, which fails while udev has that open.
+in_memory='modprobe zram && echo 6G >/sys/block/zram0/disksize && ln -s /dev/zram0 /swap' on_disk='fallocate -l 7G /swap'
 
 figure() { on "$1" "awk '/^$2:/ { print int(\$2 / 1024) }' /proc/meminfo"; }
 report() { step "machine $1 has $(figure "$1" MemAvailable) MiB available, and $(($(figure "$1" SwapTotal) - $(figure "$1" SwapFree))) in swap"; }
