@@ -65,10 +65,29 @@ Waking changes no actor's size, and all sizes fitted memory and swap before. So 
 | All check and rewrite every page at once | The same, and all right. It took 19 minutes on three shared cores |
 | A restart of the worker | All ran on. Their first cuts had not ended a minute later, when the run was broken off for time |
 | A death, by hand: the worker's whole cgroup was killed | All eight came back at once on that machine from their last generations, and were saved again. No kill |
-| The script's own death and last full check | **Never run** |
+
+A later run, at f7a93a07e, reached the end in 27 minutes on six shared cores. **The stage in which all wake was skipped for time, so no one run has had every stage.** No kernel killed for memory, and none of a worker's pages went to swap.
+
+| Stage | Seconds | Result |
+|---|---|---|
+| Start on 6.12 with zram | 267 | 4,786 MiB in swap |
+| Drain to 7.3 with a swap file | 376 | It twice reported a wait for memory. One agent was unsaved for over a minute |
+| A restart of the worker | 334 | No loss, but **all were unsaved for over 5 minutes**, and the worker was listed as not answering for a time. It renewed its lease of 5 s with as little as 137 ms left |
+| A cut of power, and recovery on 6.12 | 152, with the boot | All came back from their last checkpoints or later. They were unsaved for 2.4 to 4 minutes from the cut of power |
+| All check every page | 277 | All right |
+
+Two earlier runs failed, for [reasons outside the product](testing-stock-kernels.md#later-runs).
 
 A first machine of 1.5 GiB stopped at six agents of ten: its kernel and worker take about 600 MB. The brake has been seen only in unit tests, and no real dm-crypt device or zswap was tried.
 
 ## A second reading, by a model
 
 It found that a brake could land on an instance that had just ended, which is fixed. It also noted that the brake holds an actor that is about to free memory, for as long as the swap is full and no worker takes it. That stays: the alternative is a kill.
+
+## A reading of the later commits
+
+It covered the commits on reclaim, cgroups and restores after 851cebb1, by reading alone, and found no new way to kill an actor or leave it slowed. It noted these, which are unchanged:
+
+- With cgroup v2 a cut is refused at any excess over the limit, but the kill comes only at 8 MiB and 256 KiB for each processor. An actor with pages in swap that stays between the two runs on unsaved, with an error that says to raise `--memory`. 6890a176f widened that gap from 8 MiB, to 16 on 32 processors and 56 on 192.
+- `AllowSwap` notes its new value before it writes it, so a failed write is not repeated.
+- 782f9d35f, by which a swapped actor's failover goes by what it has changed, came without a test.

@@ -14,3 +14,16 @@
 **It found** that the [self-test](self-test.md) failed with cgroup v2 alone, and that [a lowered limit killed nothing](bugs/nonblocking-memory-limit.md).
 
 **Cost.** About 3 minutes for the image and 9 for a run, on 8 shared cores.
+
+## Later runs
+
+Both scripts ran side by side on six cores, which other tests shared.
+
+| Script | Commit | Result |
+|---|---|---|
+| `density.sh` | d9b2bcda3 | Failed at boot: `zramctl` could not reset the new device, which was busy, probably with udev's probe. The script now writes the size itself. |
+| Both | d9b2bcda3 | Failed as another test used up the host's pids. |
+| `run.sh` | f7a93a07e | Passed in 21 minutes. |
+| `density.sh`, without the stage in which all wake | f7a93a07e | Passed in 27 minutes. [The stages](reclaim.md#why-overcommit-does-not-kill) have the figures. |
+
+Run them one after the other, as `make test-kernels` does. On so few cores most of the moves that we watched overran their blackout and began again, and the drain of `run.sh` took over 9 of its 10 minutes. One machine of `density.sh` wrote 12.3 GiB to the host's disk.
