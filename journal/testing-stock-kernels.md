@@ -26,4 +26,4 @@ Both scripts ran side by side on six cores, which other tests shared.
 | `run.sh` | f7a93a07e | Passed in 21 minutes. |
 | `density.sh`, without the stage in which all wake | f7a93a07e | Passed in 27 minutes. [The stages](reclaim.md#why-overcommit-does-not-kill) have the figures. |
 
-Run them one after the other, as `make test-kernels` does. On so few cores most of the moves that we watched overran their blackout and began again, and the drain of `run.sh` took over 9 of its 10 minutes. One machine of `density.sh` wrote 12.3 GiB to the host's disk.
+Run them one after the other, as `make test-kernels` does. On so few cores most of the moves that we watched overran their blackout and began again, and the drain of `run.sh` took 6 to 9.5 of its 10 minutes. One machine of `density.sh` wrote 12.3 GiB to the host's disk.
