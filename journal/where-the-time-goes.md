@@ -11,6 +11,8 @@ The last tenth lose 11 to 86 s. **The target of 5 s at p99 is missed by far:** i
 | Did de328d9d cost a hot actor a second? Which way to store a takeover's cut is best? | The differences need many deaths on quiet cores. | Eight machines of 8 cores |
 | Where does a death's time go when the dead worker's actors scatter over busy workers? | On one machine links cost nothing, and successors share cores and a disk. | Two reference workers' actors on 18 workers, and a store that holds them |
 | Do the quicker cuts and takeovers reach 5 s on both kinds of store, and what is next? | The same | The same, after a rehearsal of the scripts on nine small machines |
+| What do hot actors' cuts and slow rebuilds wait for? | One machine has not shown either. | A third of that fleet on each store, with each step logged |
+| Does an acknowledged checkpoint outlive a power cut of workers, or of the whole store? | A killed process keeps its unsynced writes. | Three workers and six store nodes, of 2 cores each |
 
 The first three took 294 core-hours. The last took 155, and [the emulated fleets](control-at-scale.md#450000-actors) 185.
 
