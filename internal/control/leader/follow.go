@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -47,6 +48,9 @@ func (d dispatcher) followRound() {
 		var followers placement.Followers
 		d.t.look(func(time.Duration) { followers = d.t.sched.FollowersWithPauses(pause) })
 		d.t.do(func(time.Duration) {}) // That writes the names of the new followers.
+		for _, c := range followers.Changes {
+			slog.Info("replaced a hot actor's follower", "actor", c.Actor, "from", c.From, "to", c.To, "reason", c.Reason)
+		}
 		lists = followers.Lists()
 		for address, list := range lists {
 			if list.Urgent {

@@ -61,10 +61,11 @@ type dealer struct {
 	hotShare int
 	searches int
 	work     *pacer
+	changes  []FollowerChange
 }
 
 // deal names the followers of the busy actors, and adds to changed the hot ones that have a new one.
-func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed map[*actor]bool, work *pacer) {
+func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed map[*actor]bool, work *pacer) []FollowerChange {
 	d := dealer{fo: fo, workers: workers, near: near, fleet: shares{}, siblings: shares{}, work: work}
 	byOwner := map[*node][]*actor{}
 	hot := 0
@@ -93,6 +94,7 @@ func (fo *failovers) deal(busy []*actor, workers []candidate, near bool, changed
 			}
 		}
 	}
+	return d.changes
 }
 
 // name reports whether it has named another follower for an actor.
@@ -113,9 +115,31 @@ func (d *dealer) name(a *actor) bool {
 	if f.named == was {
 		return false
 	}
+	if a.hot && was != nil {
+		d.changes = append(d.changes, FollowerChange{a.Spec.Name, was.Name, f.named.Name, d.objection(a, &f, was)})
+	}
 	a.Follower = f.named.Name
 	d.fo.s.save(a)
 	return true
+}
+
+// objection returns the weightiest reason for which a worker is no longer a hot actor's follower.
+func (d *dealer) objection(a *actor, f *followed, was *node) string {
+	switch w := d.fo.candidate(was); {
+	case !was.mayFollow():
+		return "it is gone, draining or sick"
+	case was == a.at.node:
+		return "it runs the actor"
+	case f.rank(&w)&keepsUp == 0:
+		return "it is slow"
+	case f.rank(&w) != idealRank:
+		return "its zone, processor or version suits less"
+	case was.clashes(a.slots()) > 0 || !d.fits(a, was, true):
+		return "the actor does not fit there"
+	case d.siblings[was].hot > 0 || d.fleet[was].hot > d.hotShare:
+		return "it follows too many hot actors"
+	}
+	return "its processors are busy"
 }
 
 // search makes the best worker the named one, if there is any and the round has time.

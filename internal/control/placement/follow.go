@@ -21,7 +21,12 @@ import (
 type Followers struct {
 	workers []candidate
 	actors  []followed
+	// Changes has the hot actors whose followers have just been replaced.
+	Changes []FollowerChange
 }
+
+// A FollowerChange names an actor and two workers, for the log.
+type FollowerChange struct{ Actor, From, To, Reason string }
 
 // A candidate has copies of what it needs of node, which only the scheduler may read.
 type candidate struct {
@@ -251,7 +256,7 @@ func (fo *failovers) followers(work *pacer) Followers {
 			busy = append(busy, a)
 		}
 	}
-	f := Followers{fo.candidates(), make([]followed, 0, len(all))}
+	f := Followers{workers: fo.candidates(), actors: make([]followed, 0, len(all))}
 	fo.fed, fo.hotIsSlow = map[*node]bool{}, false
 	// Where all are in one zone, the ranks' order is the same either way, and searches end sooner if the ideal is found.
 	near := fo.near || !slices.ContainsFunc(f.workers, func(w candidate) bool { return w.zone != f.workers[0].zone })
@@ -260,7 +265,7 @@ func (fo *failovers) followers(work *pacer) Followers {
 		able[w.node] = true
 	}
 	changed := fo.replaceSlow(work.running(all))
-	fo.deal(busy, f.workers, near, changed, work)
+	f.Changes = fo.deal(busy, f.workers, near, changed, work)
 	for a := range work.running(all) {
 		entry := fo.followed(a, a.at.node)
 		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles

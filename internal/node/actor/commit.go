@@ -146,6 +146,7 @@ func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 	in.spool.inherited.Store(false)
 	in.watermark.commit(saved)
 	in.protected.commit(saved)
+	in.noteSafe(s.Cut.At)
 	in.updateStatus(func(status *Status) {
 		in.spool.failure = ""
 		status.Generation, status.CutAt, status.LastError = upload.Generation, s.Cut.At, ""

@@ -30,6 +30,7 @@ type saver struct {
 	joined    atomic.Bool
 	feed      *ship.Feed
 	spool     spool
+	timeline  timeline
 	watermark watermark
 	// protected is the same for cuts that the follower or the store has taken, and setbacks counts those that have got to neither.
 	protected watermark
@@ -137,7 +138,9 @@ func (in *saver) grant(job sched.Job) {
 // beginSaving has a running instance saved, loaded and collected until it ends.
 func (in *saver) beginSaving() {
 	go func() {
+		began := time.Now()
 		in.awaitFullSpeed()
+		in.timeline.add(began, "load")
 		if in.record.RestoredFrom > 0 {
 			charged := facts{in}.Charged()
 			in.tell(func(m *save.Machine) { m.SetCharged(charged) })
@@ -189,6 +192,7 @@ func (in *saver) take(m *save.Machine, s *save.Step) {
 	if s.Kind == save.Upload {
 		run = in.beginUpload(s)
 	}
+	run = in.timed(s, run)
 	if s.Background {
 		in.running.Go(func() {
 			result := run()

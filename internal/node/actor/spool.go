@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -77,6 +78,9 @@ func (h *Host) SetFirstFollower(id string, follower ship.Follower) {
 // setFollower takes the zero value for none. Precondition: the host's lock is held.
 func (in *saver) setFollower(follower ship.Follower) {
 	old := in.feed.SetFollower(follower)
+	if old != follower {
+		in.timeline.add(time.Now(), "follower "+in.feed.Progress().Address)
+	}
 	if old != follower && in.feed.Followed() {
 		chans.Signal(in.spool.followed)
 	} else if old != follower {
@@ -128,6 +132,7 @@ func (in *saver) claimSpool() {
 
 // noteSpoolEvicted keeps a spool that gives its room back from growing again before it fits.
 func (in *saver) noteSpoolEvicted() {
+	in.timeline.add(time.Now(), "spool evicted")
 	backlog, _ := in.writer.Load().Backlog()
 	in.spool.needed.Store(spoolGrowth * int64(backlog.StoredBytes))
 }
@@ -164,11 +169,13 @@ func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
 			status.LastError = in.spool.failure
 		}
 	})
-	done := in.client().Delivering()
+	done, began, sent := in.client().Delivering(), time.Now(), in.feed.Progress().Bytes
 	go func() { // Only the next provisional cut waits for this.
 		in.awaitHostFiles(d, c.HostFiles, filesSaved)
 		taken, err := d.Finish(c.At, offer)
+		in.timeline.add(began, fmt.Sprintf("deliver %d MB more, taken %t: %.80v", (in.feed.Progress().Bytes-sent)/1e6, taken, err))
 		if done(err != nil); taken {
+			in.noteSafe(c.At)
 			in.protected.commit(c.moment)
 		} else if in.protected.pending(c.moment-1) != nil { // Otherwise its commit has overtaken it.
 			in.noteSetback()
