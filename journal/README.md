@@ -8,6 +8,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 ## Design and baselines
 
 - [The first whole version](baseline.md)
+- [Benchmarks that version 7 has not run](benchmarks.md)
 - [Checkpoint tools, and ways to track dirty pages](checkpoint-tools.md)
 - [One cluster version](cluster-version.md)
 - [Dropping nodes from before version 6](dropping-old-nodes.md)

@@ -113,5 +113,5 @@ The time that the tree is stopped, in three runs of 100 cuts on 8 cores: `go tes
 | `make -j4` without end | **15 to 20** | **28 to 47** |
 | 5,000 descriptors | **36 to 53** | **50 to 78** |
 
-For a host with more runnable threads than cores, see the [real programs](../docs/fidelity.md#real-programs).
+For a host with more runnable threads than cores, see the [real programs](../test/fidelity/README.md#real-programs).
 

@@ -1,4 +1,4 @@
-// Check holds Stet to its promises while nodes fail. See docs/promises.md.
+// Check holds Stet to its promises while nodes fail. See README.md.
 package main
 
 import (
