@@ -29,6 +29,9 @@ func (g *Group) CrossCheck() error {
 			if t.state != asleep {
 				want.Blocked = got.Blocked
 			}
+			if t.Tid == g.root { // Its parent is no member. The sandbox's builder is that until its exit ends, which nobody waits for.
+				want.PPid = got.PPid
+			}
 			children, _ := hostproc.Children(t.Tid)
 			if got != want || t.Tid != g.root && len(children) != len(t.Children) {
 				return fmt.Errorf("cross-check: a status is %+v with children %v, and by /proc %+v with %v", got, t.Children, want, children)
