@@ -189,24 +189,22 @@ func TestAFollowersCutFailsNoDrainAtItsDeadline(t *testing.T) {
 func TestAFollowerGetsCutsWhileACheckpointOrAMoveWaitsForTheStore(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "2", starved)
-	stores := func(fault string) {
-		for _, store := range []string{"store-1", "store-2", "store-3"} {
-			a.c.Run("fault", fault, store)
-		}
-	}
 	for _, verb := range []string{"checkpoint", "move"} {
 		a.ahead()
-		stores("slow") // Its backlog then takes half a minute.
-		done := make(chan error, 1)
+		faultStores(a.c, "slow")
+		// Any later cut takes half a minute over those links, however little the agent has got done.
+		a.c.Run("exec", a.Name, "--", "sh", "-c", "head -c 80M /dev/urandom >/tmp/ballast")
+		began, done := time.Now(), make(chan error, 1)
 		go func() {
 			_, err := a.c.Try(verb, a.Name)
 			done <- err
 		}()
 		awaitFollower(a.c, a.Name) // This cut may be from before the call.
-		if awaitFollower(a.c, a.Name); len(done) > 0 {
-			t.Errorf("its follower got no cut during the %s", verb)
+		awaitFollower(a.c, a.Name)
+		if waited := time.Since(began); a.c.Inspect(a.Name).CheckpointAgeMS < waited.Milliseconds() || len(done) > 0 {
+			t.Errorf("its follower got no cut before the %s's commit", verb)
 		}
-		stores("heal")
+		faultStores(a.c, "heal")
 		must(t, <-done)
 	}
 	must(t, a.Check(t.Context()))

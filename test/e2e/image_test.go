@@ -38,7 +38,10 @@ func testImage(t *testing.T, config oci.Config, layers ...[]imagetest.Entry) oci
 
 func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, "--workers", "2")
+	c := localtest.New(t)
+	smallDisk(t, c)
+	resizeDisk(t, c, 1<<40) // So the free disk of "a" owes nothing to the host's. Only what is written takes memory.
+	c.Up("--workers", "2")
 	file, large := imagetest.File, strings.Repeat(rand.Text(), 200_000)
 	owned := imagetest.Entry{Header: tar.Header{Name: "data/owned", Mode: 0o4750, Uid: 1000, Gid: 50, PAXRecords: map[string]string{"SCHILY.xattr.user.note": "kept"}}}
 	source := testImage(t, oci.Config{
@@ -50,7 +53,7 @@ func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 	}, []imagetest.Entry{file("data/.wh.gone", ""), file("data/opaque/.wh..wh..opq", ""), file("data/opaque/new", "x"), file("alias/through", "x")})
 	archive := filepath.Join(t.TempDir(), "image.tar")
 	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), source))
-	c.Run("run", "--name", "a", "--image", archive, "-e", "B=user", "--disk", "40GiB")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--image", archive, "-e", "B=user", "--disk", "40GiB")
 	c.Run("run", "--name", "b", "--image", archive, "--copy", t.TempDir(), "--", "given")
 	must(t, os.Remove(archive))
 	for actor, want := range map[string]string{"a": "default image user /work/here /home/ann 1000 1000 50\n", "b": "given image image /app /home/ann 1000 1000 50\n"} {

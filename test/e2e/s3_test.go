@@ -75,7 +75,7 @@ func outliveDeathsOnS3(t *testing.T, c *localtest.Cluster) {
 	agents := startPaces(t, c, "worker-1")
 	near := []string{"worker-3", "worker-5"}
 	for _, a := range agents {
-		if follower := c.Inspect(a.Name).Follower; !slices.Contains(near, follower) {
+		if follower := c.Await(a.Name, func(now localtest.Actor) bool { return now.Follower != "" }).Follower; !slices.Contains(near, follower) {
 			t.Errorf("%s is followed by %q, outside its zone", a.Name, follower)
 		}
 	}

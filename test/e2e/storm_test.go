@@ -292,11 +292,13 @@ func TestAnActorLeavesAWorkerThatDoesNotSaveIt(t *testing.T) {
 	c.expectNoLoss()
 }
 
+// The bandwidth keeps their commits from filling the disk that all tests share. On S3 only its pace makes an actor hot, and not a store that lags.
 func TestOneOfFiveHotActorsLeavesItsWorker(t *testing.T) {
-	c := startCriers(t, "--workers", "3", "--lease", "5s")
+	c := startCriers(t, "--workers", "3", "--lease", "5s", "--as-s3", "--bandwidth", "4MiB")
 	for range 5 {
 		c.add("worker-1", 3*hotKiB, "--interval", "1s")
 	}
+	c.await(func(string, cry) bool { return true })
 	c.Eventually(func() error {
 		last, _ := c.heard()
 		if maps.DeleteFunc(last, func(_ string, last cry) bool { return last.epoch > 1 }); len(last) != 4 {
