@@ -104,3 +104,11 @@ With the store of 15,000 actors cut to a third of its speed for 30 s, a typical 
 - The store's 2,000 cores are 75 for 85,000 commits a second, 1,100 to write 200 GB/s and 180 to read half of that, and then half as much again for a lost zone. The commits assume that 40% of the actors work.
 - A lost zone of 50,000 actors costs the leader 1 ms an actor, and the store 300,000 calls. The store sends 0.8 GB for each actor that misses its follower, and takes the 1.9 GB by which a hot one was ahead of it.
   Each survivor gets 13 typical actors and one or two hot ones, with 0.8 GB of memory each. A disk of 340 MB/s takes 35 s for those.
+
+## The kinds of run
+
+| Kind | What runs | Command |
+|---|---|---|
+| Measured | Real actors, on up to 169 virtual machines, of which 48 at most held the store | `fleet drain` |
+| Emulated | Real nodes, whose 150,000 actors have no process | `fleet emulate`, `crowd`, `outlive` and `scale` |
+| Simulated | The real lease and placement code, in simulated time | `go test ./test/sim -run '^$' -bench 'Storms\|Week' -benchtime 1x -timeout 30m` |

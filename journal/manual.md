@@ -80,3 +80,16 @@ Seventeen pages had 29,100 words, and now have 16,700. The tutorial and the page
 
 What was dropped as said elsewhere was compared with `--help`, the `.proto` files, the metrics' descriptions and the packages' comments. The numbers that stay were carried over, and not checked against the code again.
 Some small details have no text now outside the code and this page's history, such as how often an issued certificate is renewed, and how long a half-closed connection may be silent.
+
+## The last 3,000 words
+
+The manual then had 39,100 words. What went next was for the project's developers, or was no figure of this release. All of it was moved, and the manual has about 36,000.
+
+| What | Where it is |
+|---|---|
+| The checker's instructions, stories and kinds of actor | `test/check/README.md` |
+| The commands of CRIU's suite, the real programs and the random calls | `test/fidelity/README.md` |
+| Targets and commands whose last runs are of earlier versions | [Their own file](benchmarks.md) |
+| Finer rules of placement, storms, slow workers and moves; a tenant's rarer limits; what changes without BTF | `doc.go` of `control/placement`, `control/front` and `engine` |
+
+The promises' second table, of tests' commands, was dropped, since `test/check/promises.md` names the tests of each promise. Cutting the rest would have removed limits that users meet.

@@ -318,3 +318,12 @@ package engine
 //   - Was the source of a sandbox's mount: the link's target there, or an empty stand-in that is read-only.
 //   - Had a sandbox's mount on it: the mount on a new, empty directory, or where a relative link leads. On any other file the
 //     mount is gone, as when a directory is removed under it.
+//
+// # What comes back changed without BTF
+//
+//   - A timer for a time on the wall clock keeps the time that it had left, and half a datagram under MSG_MORE is lost.
+//   - The ids of removed objects and timers may be given out again. A timer's pending signal becomes a plain one, and a pipe
+//     without a reader loses its bytes.
+//   - A mapping of a host file that the actor has since overwritten comes back on the new bytes, or cannot be restored. A
+//     half-read system directory may skip names, and a half-read file of /proc goes on at the same offset.
+//   - A client that was closed before an overflowing backlog took its connection is gone, with what it had written.
