@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long test-race test-kernels test-kubernetes test-seaweedfs test-known lint setup
+.PHONY: build install dist demo test test-long test-race test-kernels test-kubernetes test-seaweedfs test-turn test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -62,6 +62,11 @@ test-seaweedfs: setup build bin/seaweedfs/bin/weed
 test-kubernetes: bin/stet-kube
 	$(ROOT) scripts/setup.sh kernels
 	$(ROOT) test/kubernetes/run.sh
+
+# It takes over 40 minutes, and so is not in .ci/run. TURN has its flags, such as --as-s3.
+test-turn: setup build
+	go build -o bin/turn ./test/turn
+	$(ROOT) bin/turn $(TURN)
 
 # Each of these must fail. KNOWN has arguments for the script.
 test-known: setup build

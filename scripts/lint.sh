@@ -17,9 +17,9 @@ gcc -Wall -Werror -fsyntax-only {test/check,internal/host/sandbox}/**/*.c
 # These are compiled as enginetest.CompileC does it.
 gcc -Wall -Werror -Wno-return-type -fsyntax-only -include internal/engine/enginetest/testdata/prelude.h {test/fidelity,internal/engine}/**/*.c
 
-pyflakes3 {test/workloads,test/kubernetes,test/fidelity,test/e2e,internal,examples,sdk/python,sdk/testdata}/**/*.py
+pyflakes3 {test/workloads,test/turn,test/kubernetes,test/fidelity,test/e2e,internal,examples,sdk/python,sdk/testdata}/**/*.py
 /usr/bin/mypy --strict --cache-dir /dev/null sdk/python/{stet,backend.py} {examples,sdk/testdata}/**/*.py
-/usr/bin/mypy --strict --cache-dir /dev/null test/workloads/**/*.py test/e2e/testdata/*.py test/kubernetes/*.py
+/usr/bin/mypy --strict --cache-dir /dev/null test/workloads/**/*.py test/e2e/testdata/*.py test/{kubernetes,turn}/*.py
 /usr/bin/mypy --check-untyped-defs --no-site-packages --cache-dir /dev/null {test/fidelity,internal}/**/*.py
 
 tools=$(mktemp -d)

@@ -21,6 +21,9 @@ const (
 	echoTimeout = 30 * time.Second
 )
 
+// ErrWrongEcho means that a connection has returned other bytes than it was sent.
+var ErrWrongEcho = errors.New("wrong echo")
+
 // An echo is how one connection has fared.
 type echo struct {
 	longest time.Duration
@@ -46,11 +49,7 @@ func openEchoes(ctx context.Context, agents []*fleetAgent) (*echoLog, error) {
 		if err != nil {
 			return fmt.Errorf("connect to %s: %w", a.Name, err)
 		}
-		context.AfterFunc(using, func() { time.AfterFunc(echoTimeout, func() { conn.Close() }) })
-		wg.Go(func() {
-			defer conn.Close()
-			log.of[a].err = log.of[a].count(using, conn)
-		})
+		wg.Go(func() { log.of[a].err = log.of[a].use(using, conn) })
 		return nil
 	})
 }
@@ -72,8 +71,10 @@ func (a *Agent) openEcho(ctx context.Context) (io.ReadWriteCloser, error) {
 	return nil, errors.Join(errors.New(response.Status), response.Body.Close())
 }
 
-// count sends one number after another until ctx ends, and fails unless each comes back once.
-func (e *echo) count(ctx context.Context, conn io.ReadWriter) error {
+// use sends one number after another until ctx ends, and fails unless each comes back once. It closes the connection.
+func (e *echo) use(ctx context.Context, conn io.ReadWriteCloser) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(echoTimeout, func() { conn.Close() }) })()
 	for n, wait := uint64(1), rand.N(echoEvery); timers.Sleep(ctx, wait) == nil; n, wait = n+1, echoEvery {
 		began := time.Now()
 		if err := binary.Write(conn, binary.BigEndian, n); err != nil {
@@ -85,7 +86,7 @@ func (e *echo) count(ctx context.Context, conn io.ReadWriter) error {
 			return err
 		}
 		if got != n {
-			return fmt.Errorf("%d came back as %d", n, got)
+			return fmt.Errorf("%w: %d came back as %d", ErrWrongEcho, n, got)
 		}
 	}
 	return nil

@@ -50,7 +50,7 @@ func (t *tally) figures(group string) (figures []Figure) {
 		for _, key := range t.order {
 			if key.pace == pace {
 				v := slices.Sorted(slices.Values(t.samples[key]))
-				figures = append(figures, Figure{group, pace, key.name, len(v), percentile(v, 0.5), percentile(v, 0.99), v[len(v)-1]})
+				figures = append(figures, Figure{group, pace, key.name, len(v), Percentile(v, 0.5), Percentile(v, 0.99), v[len(v)-1]})
 			}
 		}
 	}
@@ -95,7 +95,7 @@ func (t *tally) overMix(name string) Figure {
 // anyPace marks a figure of the whole worker.
 const anyPace Pace = "all"
 
-// percentile uses the nearest rank, so the 99th of under 100 samples is their maximum.
-func percentile(sorted []float64, p float64) float64 {
+// Percentile uses the nearest rank, so the 99th of under 100 samples is their maximum.
+func Percentile(sorted []float64, p float64) float64 {
 	return sorted[int(math.Ceil(p*float64(len(sorted))))-1]
 }

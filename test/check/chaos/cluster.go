@@ -46,6 +46,7 @@ type Cluster struct {
 	direct, asS3 bool
 	bandwidth    int
 	stores       int
+	flags        []string
 	world        *world.World
 	names        net.PacketConn
 	hearName     atomic.Pointer[func(string)]
@@ -55,7 +56,7 @@ type Cluster struct {
 
 // Start brings up a cluster of the stet binary in a new directory, as the plan needs it. Close removes it, all but its logs.
 func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err error) {
-	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, asS3: p.AsS3, bandwidth: p.bandwidth(), stores: cmp.Or(p.Stores, replicas)}
+	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct, asS3: p.AsS3, bandwidth: p.bandwidth(), stores: cmp.Or(p.Stores, replicas), flags: p.Flags}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -112,7 +113,7 @@ func (c *Cluster) up(ctx context.Context) error {
 	if c.asS3 {
 		args = append(args, "--as-s3")
 	}
-	return c.stet(ctx, args...)
+	return c.stet(ctx, append(args, c.flags...)...)
 }
 
 func (c *Cluster) readBundles(context.Context) error {

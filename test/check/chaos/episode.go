@@ -34,7 +34,9 @@ type Plan struct {
 	Stores int
 	// From, if not empty, is the binary that founds the cluster. A node that is started again has the present one.
 	From string
-	Log  *slog.Logger
+	// Flags are further ones for 'stet up', and override its others.
+	Flags []string
+	Log   *slog.Logger
 }
 
 // A story is one way to fail. Stories in different lanes can be played together.
@@ -228,8 +230,8 @@ func (s *scene) fail(kind string, nodes ...string) {
 		case "restart":
 			s.inflict(f, apply, func() error { return nil })
 		default:
-			if kind == "wipe" && slices.Contains(fillable, node) {
-				apply = func() error { return errors.Join(s.command("kill", node)(), s.c.erase(node)) }
+			if kind == "wipe" {
+				apply = func() error { return s.c.Wipe(s.ctx, node) }
 			}
 			s.inflict(f, apply, s.command("start", node))
 		}
