@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,27 +39,6 @@ func Raise() error {
 	}
 	_, err = fmt.Fprint(f, sessionNice)
 	return errors.Join(err, f.Close())
-}
-
-// eachThread calls set for every thread of the process.
-func eachThread(set func(tid int) error) error {
-	// A thread that starts meanwhile may have the old value, and hand it on.
-	for done, again := map[int]bool{}, true; again; {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		again = false
-		for _, thread := range threads {
-			if tid, _ := strconv.Atoi(thread.Name()); !done[tid] {
-				done[tid], again = true, true
-				if err := set(tid); err != nil && !errors.Is(err, unix.ESRCH) {
-					return err
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // Reset takes back from the calling thread any priority above the ordinary.

@@ -19,7 +19,8 @@ import (
 // With fewer processors than this, real-time threads soon hold them all, and the worker can lose its lease. See journal/bugs/rushes-without-a-gap.md.
 const fewestCPUs = 4
 
-// The real-time priorities of the threads in a rush, and of those that it needs to end.
+// The real-time priorities of the threads in a rush, and of those that it needs to end. No thread above a rush may work for the garbage
+// collector, which spins until other threads have stopped, and would keep the processors from them. See journal/bugs/rushes-without-a-gap.md.
 const inRush, aboveRush = 1, 2
 
 var raised atomic.Bool
@@ -139,10 +140,10 @@ func GiveWay() (done func()) {
 	return func() {}
 }
 
-// Preempt is a rush without end or breather, for a process that only ever works for moments.
+// Preempt is a rush without end or breather, for a process that only ever works for moments. All its threads are equals.
 func Preempt() {
 	if runtime.NumCPU() >= fewestCPUs {
-		_ = setPolicy(unix.SCHED_RR, inRush) // A refusal only changes who waits.
+		_ = eachThread(func(tid int) error { return setThread(tid, unix.SCHED_RR, inRush) }) // A refusal only changes who waits.
 	}
 }
 
@@ -174,28 +175,38 @@ var monitor = sync.OnceValue(func() (tid int) {
 
 // switchThreads calls set for every thread. The calling one and the monitor outrank a rush meanwhile, and come last. Were they
 // ordinary while others are not, those could keep them from every processor, and the rush would not end. See journal/bugs/a-rush-that-cannot-end.md.
+// Set must not allocate.
 func switchThreads(set func(tid int) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	self := unix.Gettid()
 	last := []int{monitor(), self}
-	for _, tid := range last {
-		_ = setThread(tid, unix.SCHED_RR, aboveRush) // Where that is refused, so is a rush.
-	}
-	err := eachThread(func(tid int) error {
-		if slices.Contains(last, tid) {
-			return nil
+	return withThreads(func(threads *threadList) error {
+		for _, tid := range last {
+			_ = setThread(tid, unix.SCHED_RR, aboveRush) // Where that is refused, so is a rush.
 		}
-		return set(tid)
+		err := threads.each(func(tid int) error {
+			if slices.Contains(last, tid) {
+				return nil
+			}
+			return set(tid)
+		})
+		return errors.Join(err, set(monitor()), set(self))
 	})
-	return errors.Join(err, set(monitor()), set(self))
 }
 
-// setThread keeps the thread's nice value.
+// setThread keeps the thread's nice value. Threads that are started from above a rush are ordinary and lack one, until their own switch.
 func setThread(tid int, policy, priority uint32) error {
 	level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
 	if err != nil {
 		return err
 	}
-	return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
+	attr := unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}
+	if attr.Nice == 0 && raised.Load() {
+		attr.Nice = threadNice
+	}
+	if priority == aboveRush {
+		attr.Flags = unix.SCHED_FLAG_RESET_ON_FORK
+	}
+	return unix.SchedSetAttr(tid, &attr, 0)
 }
