@@ -69,7 +69,7 @@ So the work on frames now takes half of the processors at most, and waits behind
 
 With six bursts on one disk, the store took 145 MB/s, and five takeovers gave up at their deadlines of 10 to 30 s. Those actors lost 24 to 73 s, though each had been running unheard.
 An upload now goes on while its actor runs unheard and the store answers, until 45 s after the owner's last offer. That leaves 15 s of the promised minute for the last generation. Only the simulator has tried it.
-The leader still starts a rival after 35 s and 5 s for each GiB. And beyond the old deadline, one failed call still gives the cut up.
+At first the leader's rival, or one failed call beyond the old deadline, [still gave the cut up](bugs/a-late-failure-ended-a-takeover.md).
 
 **Second reading, by a model that had not written it.** No fault was found: the last offer is never later than the death, and a worker that has forgotten it gets no extension.
 On two local clusters, all store nodes were slowed to 10 Mbit/s, and the worker of an actor with 120 MiB of churning memory was killed. The actor answered after 26 and 27 s, from its last generation.

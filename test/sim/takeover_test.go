@@ -153,6 +153,34 @@ func TestATakeoverThatRunsUnheardAndAdvancesGoesOnWithinItsMinute(t *testing.T) 
 	}
 }
 
+func TestATakeoverOutlivesAFailureBeyondItsFirstDeadline(t *testing.T) {
+	for name, fault := range map[string]func(s *Sim, follower *Worker){
+		"its upload fails": func(s *Sim, _ *Worker) {
+			s.Fails, s.SlowUploads = failUploads, 0
+			s.Run(200 * time.Millisecond)
+			s.Fails = nil
+		},
+		"its commit fails": func(s *Sim, w *Worker) {
+			runUntilStep(s, w, life.Adopt, 10*time.Second)
+			w.HeadsCutUntil = s.now + 100*time.Millisecond
+		},
+		"the store is away": func(s *Sim, _ *Worker) { s.StoreDownUntil = s.now + 20*time.Second },
+	} {
+		for seed := range *seeds / 10 {
+			s, owner, follower := streaming(seed)
+			s.SlowUploads, s.WarmTime, s.LastOffer = 34*time.Second, time.Minute, s.now
+			owner.Kill()
+			runUntilStep(s, follower, life.Upload, 20*time.Second)
+			s.Run(32 * time.Second)
+			fault(s, follower)
+			s.Run(2 * time.Minute)
+			if checkSettled(t, s, seed); s.Adoptions != 1 {
+				t.Errorf("seed %d: %s, and %d cuts are adopted", seed, name, s.Adoptions)
+			}
+		}
+	}
+}
+
 // Its commit is sent just before the deadline, and arrives while the last generation is being rebuilt.
 func TestATakeoverWhoseCommitIsLate(t *testing.T) {
 	s, owner, follower := streaming(1)
@@ -167,9 +195,13 @@ func TestATakeoverWhoseCommitIsLate(t *testing.T) {
 			late.adopt(step.Cut)
 		}
 	}
-	follower.HeadsCutUntil = s.now + 100*time.Millisecond
-	if !runUntilStep(s, follower, life.Rebuild, 10*time.Second) {
-		t.Fatal("it never rebuilds the last generation")
+	for end := s.now + 20*time.Second; !runUntilStep(s, follower, life.Rebuild, time.Millisecond); {
+		if s.now > end {
+			t.Fatal("it never rebuilds the last generation")
+		}
+		if runUntilStep(s, follower, life.Adopt, time.Millisecond) { // Each try is held up.
+			follower.HeadsCutUntil = s.now + 100*time.Millisecond
+		}
 	}
 	s.put("a0", late)
 	s.Run(time.Minute)

@@ -8,8 +8,10 @@ import "time"
 const (
 	// A start lags after lagAfter and the time that its memory takes at lagRate bytes a second.
 	lagAfter, lagRate = 10 * time.Second, 200 << 20
-	// A hot actor's follower has adoptionTime more. It may be storing a cut that is minutes younger than a rival's.
-	adoptionTime = 25 * time.Second
+	// A hot actor's follower has adoptionTime more. It may be storing a cut that is minutes younger than a rival's, which takes it up to 45 s.
+	adoptionTime = 35 * time.Second
+	// salvageTime is how long a Salvage may take. Its actor does not run meanwhile, so its worker gives up sooner.
+	salvageTime = 35 * time.Second
 	// rivalLife is for how long a rival is kept, if the actor neither runs nor is given up.
 	rivalLife = 5 * time.Minute
 )

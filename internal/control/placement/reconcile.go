@@ -36,7 +36,7 @@ func (s *Scheduler) reconcile(a *actor) {
 		s.abandon(a) // Its head then shows whether the store works for others.
 	}
 	if c := a.command; c != nil && c.Kind == Salvage {
-		if overdue := c.sent + lagAfter + adoptionTime; s.now < overdue {
+		if overdue := c.sent + salvageTime; s.now < overdue {
 			s.timers.Set(a, overdue)
 		} else {
 			a.failover.cutWait.overdue()

@@ -14,7 +14,7 @@ import (
 // Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
 const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
 
-// To give up a cut that runs unheard would also undo all its work since. So while its upload advances, that goes on until lastAdoption after the owner's last sign of life.
+// To give up a cut that runs unheard would also undo all its work since. So each advance of its upload earns it leastAdoption more, until lastAdoption after the owner's last sign of life.
 const lastAdoption = 45 * time.Second
 
 // Beside an upload the head is read every watchEvery. A read that takes longer than that has met an outage.
@@ -36,9 +36,9 @@ type adoption struct {
 	cut heads.Provisional
 	// salvages says that it is for a Salvage, and so runs nothing.
 	salvages bool
-	// until is when it stops trying.
-	until    time.Duration
-	refusals int
+	// It stops trying at the later of these. Until is the deadline of any adoption, and earned the one that its progress has set.
+	until, earned time.Duration
+	refusals      int
 	// storeAway says that the last read beside the upload has failed.
 	storeAway bool
 	// claimed is zero until the head is the worker's. Stored is the cut as its upload has left it.
@@ -118,7 +118,7 @@ func (a *adoption) claim(s Step) {
 		}
 		failure := r.Err
 		a.readAfterOutage(s.Owner, a.left(), func(r Result) {
-			switch patient := a.node.now < a.until && a.node.grants(s.Owner.Lease); {
+			switch patient := a.left() > 0 && a.node.grants(s.Owner.Lease); {
 			case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Follows(r.Head):
 				a.begin(r.Head)
 			case patient && r.Head.StandsAs(s.Head.Token):
@@ -132,7 +132,7 @@ func (a *adoption) claim(s Step) {
 }
 
 // left returns the time until the deadline.
-func (a *adoption) left() time.Duration { return a.until - a.node.now }
+func (a *adoption) left() time.Duration { return max(a.until, a.earned) - a.node.now }
 
 // readAfterOutage reads the head after a step has failed. It reads until the store answers or the owner's lease lapses.
 // If a read has failed, now or last beside that step, the store's return gives back the time that was left when that step began.
@@ -168,6 +168,7 @@ func (a *adoption) upload() {
 		if r.Err == nil {
 			a.stored = r.Provisional
 			a.storeAway = false
+			a.earned = a.node.now + leastAdoption // To give the cut up would take a swap too.
 			a.commit()
 			return
 		}
@@ -176,7 +177,11 @@ func (a *adoption) upload() {
 		}
 		a.retry(left, a.upload)
 	})
-	a.watch(upload, a.node.now+leastAdoption)
+	least := a.node.now
+	if a.node.now < a.until || a.earned == 0 { // Time that was earned must be earned again.
+		least += leastAdoption
+	}
+	a.watch(upload, least)
 }
 
 // watch cancels an upload at the deadline, but not before least. An upload waits out an outage by itself, so only these reads can tell of one.
@@ -188,8 +193,13 @@ func (a *adoption) watch(upload *Step, least time.Duration) {
 			away = max(0, away-2*watchEvery)
 		}
 		a.until, least, a.storeAway = a.until+away, least+away, r.Err != nil
-		works := a.state == Unheard && !a.spoiled && r.Advancing && r.OfferAge < lastAdoption
-		if (works || a.node.now < max(a.until, least)) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
+		if a.earned != 0 {
+			a.earned += away
+		}
+		if a.state == Unheard && !a.spoiled && r.Advancing && r.OfferAge < lastAdoption {
+			a.earned = max(a.earned, a.node.now+min(leastAdoption, lastAdoption-r.OfferAge))
+		}
+		if (a.left() > 0 || a.node.now < least) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
 			a.watch(upload, least)
 		} else {
 			a.node.ready.Canceled = append(a.node.ready.Canceled, upload)
@@ -208,7 +218,7 @@ func (a *adoption) retry(left time.Duration, step func()) {
 			a.fail(heads.ErrFenced)
 		case r.Provisional.Follows(r.Head) && r.Provisional.Manifest != a.cut.Manifest && !a.stored.Exists():
 			a.fail(ErrStale) // A late offer has replaced the cut. The leader asks again.
-		case a.node.now < a.until && a.refusals < uploadRefusals:
+		case a.left() > 0 && a.refusals < uploadRefusals:
 			a.claimed = r.Head // Its keys may have come meanwhile.
 			step()
 		default:
