@@ -95,6 +95,22 @@ func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
 	c.forkUnderNextLeader()("b", began, "lost its instance on "+worker)
 }
 
+// The actor has not been saved since its first failover, and its worker has died during the call. So only the index can date that failover.
+func TestANewLeaderDatesAFailoverWithoutTheActorsWorker(t *testing.T) {
+	wallclock.Agree(time.Now().UnixMilli(), time.Now())
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	c.kill("w1")
+	c.eventually("it has failed over", func() bool { a := c.inspect("a"); return a.State == "running" && a.Node == "w2" })
+	c.awaitUptime("a")
+	c.run("later", "w2") // Its record is written after all that came before.
+	began := c.awaitCalendars()
+	c.kill("c1", "w2")
+	c.start("c1", "w1")
+	c.repeatFork(c.controllers[0], "b", began, "lost its instance on w2")
+}
+
 // awaitCalendars returns a time before which every controller has dated all that the leader has written so far.
 func (c *cluster) awaitCalendars() time.Time {
 	dated := func(i int) int64 {

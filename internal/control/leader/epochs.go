@@ -10,7 +10,7 @@ import (
 // maxSightings bounds what is remembered of one actor. Its head dates the losses that came earlier.
 const maxSightings = 8
 
-// An epochLog remembers, by actor, from when on this leader has known that its earlier epochs were over.
+// An epochLog remembers, by actor, from when on this leader or an earlier one has known that its earlier epochs were over.
 type epochLog map[string]*actorEpochs
 
 type actorEpochs struct {
@@ -28,15 +28,24 @@ type sighting struct {
 	at    time.Time
 }
 
-// note takes an actor's present state.
-func (log epochLog) note(v placement.View) {
+// note takes an actor's present state. It reports whether the actor runs in a new epoch, of which only a write of its record would tell the next leader.
+func (log epochLog) note(v placement.View) (news bool) {
 	switch rests := v.Phase == placement.Suspended || v.Phase == placement.Exited; {
 	case v.Address != "":
-		log.settle(v.ID, v.Epoch)
+		return log.settle(v.ID, v.Epoch) && v.Epoch > 1
 	case !rests:
 		log.of(v.ID).unsettled = true
 	case v.Epoch != 0:
 		log.settle(v.ID, v.Epoch+1)
+	}
+	return false
+}
+
+// bequeath puts an actor's last sighting in a record that is about to be written.
+func (log epochLog) bequeath(r *placement.Record) {
+	if a := log[r.ID]; a != nil && len(a.sightings) > 0 {
+		last := a.sightings[len(a.sightings)-1]
+		r.Settled = placement.Settled{Epoch: last.epoch, For: time.Since(last.at)}
 	}
 }
 
@@ -46,8 +55,11 @@ func (log epochLog) inherit(r placement.Record, by time.Time) {
 		a := log.of(r.ID)
 		a.wish, a.wishedBy = r.RollbackID, by
 	}
+	if r.Settled.Epoch != 0 {
+		log.of(r.ID).add(sighting{r.Settled.Epoch, by.Add(-r.Settled.For)})
+	}
 	if (r.Phase == placement.Suspended || r.Phase == placement.Exited) && r.Reached.Epoch != 0 {
-		log.of(r.ID).sightings = []sighting{{r.Reached.Epoch + 1, by}}
+		log.of(r.ID).add(sighting{r.Reached.Epoch + 1, by})
 	}
 }
 
@@ -58,12 +70,20 @@ func (log epochLog) of(id string) *actorEpochs {
 	return log[id]
 }
 
-func (log epochLog) settle(id string, epoch uint64) {
+func (log epochLog) settle(id string, epoch uint64) (news bool) {
 	a := log.of(id)
 	a.unsettled = false
-	if n := len(a.sightings); n == 0 || a.sightings[n-1].epoch < epoch {
-		a.sightings = append(a.sightings[max(0, n+1-maxSightings):], sighting{epoch, time.Now()})
+	return a.add(sighting{epoch, time.Now()})
+}
+
+// add keeps a sighting, and reports that, unless it is of a known epoch.
+func (a *actorEpochs) add(s sighting) bool {
+	n := len(a.sightings)
+	if n > 0 && a.sightings[n-1].epoch >= s.epoch {
+		return false
 	}
+	a.sightings = append(a.sightings[max(0, n+1-maxSightings):], s)
+	return true
 }
 
 // at returns the first epoch of an actor whose loss can have been under way at that time or later. It is 0 if nothing is known.

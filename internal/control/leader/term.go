@@ -251,10 +251,7 @@ func (t *Term) do(f func(now time.Duration)) {
 		t.checks.add(c)
 	}
 	for _, w := range ready.Writes {
-		t.queueLocked(index.Decision(w))
-		if w.Actor != nil {
-			t.lifetimes.note(*w.Actor)
-		}
+		t.decideLocked(w)
 	}
 	for _, c := range ready.Commands {
 		ctx, cancel := context.WithCancel(t.ctx)
@@ -266,7 +263,9 @@ func (t *Term) do(f func(now time.Duration)) {
 	}
 	for _, id := range ready.Changed {
 		if v, ok := t.sched.View(now, id); ok {
-			t.epochs.note(v)
+			if t.epochs.note(v) {
+				t.decideLocked(placement.Write{Actor: new(v.Record)})
+			}
 			t.notes.observeLocked(v)
 		} else {
 			delete(t.epochs, id)
@@ -288,6 +287,15 @@ func (t *Term) do(f func(now time.Duration)) {
 	if t.sched.Warm() && !chans.IsClosed(t.warm) {
 		close(t.warm)
 	}
+}
+
+// decideLocked has a decision written to the index.
+func (t *Term) decideLocked(w placement.Write) {
+	if w.Actor != nil {
+		t.lifetimes.note(*w.Actor)
+		t.epochs.bequeath(w.Actor)
+	}
+	t.queueLocked(index.Decision(w))
 }
 
 func (t *Term) notifyLocked(id string) {

@@ -74,6 +74,14 @@ type Record struct {
 	CutHolder string `json:"cut_holder,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
 	Reached Numbers `json:"reached,omitzero"`
+	// Settled lets the next leader date its losses. The scheduler neither sets nor reads it.
+	Settled Settled `json:"settled,omitzero"`
+}
+
+// Settled says that an actor had got over the losses of all epochs before one, at least so long before its record was written.
+type Settled struct {
+	Epoch uint64        `json:"epoch"`
+	For   time.Duration `json:"for"`
 }
 
 // Rest returns why the actor is, or is being, suspended.
