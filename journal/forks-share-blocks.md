@@ -28,11 +28,10 @@ Six forks went through their parent's removal, partial writes, a fork of their o
 
 A later reading, by another model, deleted the parent's packs under a sharing fork and announced a recovery: with and without the fork's own packs, and with and without a restart of its worker.
 In all four the fork saved everything again from the worker's copy, and had the right bytes after that worker's disk was wiped. One is now `TestAForkSavesTheSharedFilesThatTheStoreHasLost`.
-Emptying or zeroing the copy's files, as a power loss might, changed no byte either. Wiping two of three store nodes did not reach this path: the survivor had every pack.
+Emptying or zeroing the copy's files, as a power loss might, changed no byte either. The first requested checkpoint failed in three of the four, [which is fixed](bugs/a-forks-checkpoint-did-not-wait-for-its-blocks.md). Wiping two of three store nodes did not reach this path: the survivor had every pack.
 
 ## What is left
 
-- After the store has lost the shared blocks, the first requested checkpoint failed in three of those four cases, as it tries again before the copying has ended. The next succeeds.
 - A loss in the store before the worker's copy is whole was not tried.
 - Only a fork's first instance shares. After a move, a suspension or a failover it loads everything, as its own blocks are then mixed with its parent's.
 - Forks of a running parent each have a generation of their own, and share nothing. A copy for each parent would mend that, and keep dead packs until its last user goes.

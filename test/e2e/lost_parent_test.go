@@ -37,8 +37,9 @@ func TestAForkSavesTheSharedFilesThatTheStoreHasLost(t *testing.T) {
 	must(t, err)
 	must(t, repo.Recovery.Announce(ctx, "recovery"))
 
+	c.Checkpoint("fork") // It finds the loss, and waits for the fork to copy them.
 	awaitScript(c, "fork", "echo late >note; sha256sum note >>sum; echo done", "done")
-	c.Eventually(func() error { _, err := c.Try("checkpoint", "fork"); return err }) // It fails until the fork has copied them.
+	c.Checkpoint("fork")
 	c.Run("fault", "wipe", "worker-2")
 	awaitScript(c, "fork", "sha256sum --quiet -c sum && cat note", "late")
 }

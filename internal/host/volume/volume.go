@@ -17,7 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/statefile"
-	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // Space names the volume's blocks in a generation.
@@ -98,6 +97,7 @@ type Volume struct {
 	changes      *counter
 	resavesAll   bool
 	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
+	hurried      chan struct{} // signalled once a volume that may be lazy has been told to load
 	cutOpen      atomic.Bool
 	withheld     atomic.Int64                       // the blocks of the last Withhold
 	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
@@ -204,7 +204,7 @@ func open(ctx context.Context, c Config, giveUp func(error)) (_ *Volume, err err
 
 // newVolumeIn returns a volume that only supplies blocks so far.
 func newVolumeIn(dir string, from Source) (v *Volume, err error) {
-	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1), holding: make(chan struct{}, 1)}
+	v = &Volume{dir: dir, local: make(chan struct{}), hurried: make(chan struct{}, 1), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1), holding: make(chan struct{}, 1)}
 	v.failed, v.cancel = context.WithCancelCause(context.Background())
 	v.trimmed.at = time.Now() // The first trim reads every group's bitmap, which a restore can do without.
 	v.supplier, err = supply(v.failed, dir, from)
@@ -441,18 +441,25 @@ func (v *Volume) AwaitLocal(ctx context.Context) { _ = chans.Await(ctx, v.local)
 // Hurry begins to fetch all the blocks that are still in the base, at full speed.
 func (v *Volume) Hurry(ctx context.Context) error {
 	_, err := v.request(ctx, requestHurry)
+	chans.Signal(v.hurried)
 	return err
 }
 
 // watchFetching keeps Fetching up to date, as every request does.
 func (v *Volume) watchFetching() {
-	period := 100 * time.Millisecond
+	const loadingPoll = 100 * time.Millisecond
+	period := loadingPoll
 	if v.state.Lazy { // It may stay so for good.
 		period = 5 * time.Second
 	}
 	for v.Fetching() && v.Err() == nil {
 		_, _ = v.request(context.Background(), requestStatus)
-		_ = timers.Sleep(v.failed, period)
+		select {
+		case <-v.hurried:
+			period = loadingPoll
+		case <-v.failed.Done():
+		case <-time.After(period):
+		}
 	}
 	v.supplier.rest()
 }

@@ -87,7 +87,7 @@ func (in *Instance) commitFiles(ctx context.Context, opts snapshot.CommitOptions
 	in.commands.Mark(lastMoment, false) // The repetitions of calls are answered from their logs.
 	defer in.commands.Settle(false)
 	changes = append(changes, in.commands.Changes()...)
-	defer func() { in.resave(err, changes, nil) }()
+	defer func() { in.resave(ctx, err, changes, nil) }()
 	size := in.footprint(changes)
 	size.Memory = 0 // Only its files are left.
 	upload, err := store(ctx, snapshot.Cut{At: at, Sequence: leastSequence(), Changes: changes, Footprint: size})

@@ -135,20 +135,21 @@ func (in *saver) beginAnew(ctx context.Context, repo *snapshot.Repo, head heads.
 	return writer, nil
 }
 
-// takeSharedFiles reports whether the volume has all its blocks, once a fork has copied those that it shares.
+// takeSharedFiles reports whether the volume has all its blocks, once a fork has copied those that it shares. The copying outlasts ctx.
 func (in *saver) takeSharedFiles(ctx context.Context) bool {
 	const patience = time.Minute // The worker's copy may lack what the store has lost.
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if in.record.SharesFiles && in.volume.Hurry(ctx) == nil {
+	if in.record.SharesFiles && in.volume.Hurry(in.ctx) == nil {
 		in.volume.AwaitLocal(ctx)
 	}
 	return !in.volume.Fetching()
 }
 
 // resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.
-// Memory names the engine's. Precondition: it runs on the instance's goroutine, or in a departure.
-func (in *saver) resave(err error, changes []page.Change, memory []string) {
+// Memory names the engine's. A fork first copies the blocks that it shares, and waits for that while ctx lasts.
+// Precondition: it runs on the instance's goroutine, or in a departure.
+func (in *saver) resave(ctx context.Context, err error, changes []page.Change, memory []string) {
 	lost, ok := errors.AsType[*snapshot.LostError](err)
 	if !ok {
 		return
@@ -168,9 +169,7 @@ func (in *saver) resave(err error, changes []page.Change, memory []string) {
 		case c.Space == volume.UnlinkedSpace:
 			in.volume.ResaveUnlinked()
 		case c.Space == volume.Space:
-			if in.record.SharesFiles { // Until it has those blocks its cuts fail as this one has.
-				_ = in.volume.Hurry(in.ctx) // It fails only as the instance ends.
-			}
+			in.takeSharedFiles(ctx) // Until it has those blocks its cuts fail as this one has.
 			if err := in.volume.Resave(in.ctx, false); err != nil {
 				slog.Warn("an actor's files stay unsaved", "actor", in.record.Spec.Name, "error", err)
 			}
