@@ -86,8 +86,21 @@ It found that a brake could land on an instance that had just ended, which is fi
 
 ## A reading of the later commits
 
-It covered the commits on reclaim, cgroups and restores after 851cebb1, by reading alone, and found no new way to kill an actor or leave it slowed. It noted these, which are unchanged:
+It covered the commits on reclaim, cgroups and restores after 851cebb1, by reading alone, and found no new way to kill an actor or leave it slowed. It noted these, of which the first two [are fixed](bugs/just-over-its-limit-an-actor-ran-unsaved.md):
 
 - With cgroup v2 a cut is refused at any excess over the limit, but the kill comes only at 8 MiB and 256 KiB for each processor. An actor with pages in swap that stays between the two runs on unsaved, with an error that says to raise `--memory`. 6890a176f widened that gap from 8 MiB, to 16 on 32 processors and 56 on 192.
 - `AllowSwap` notes its new value before it writes it, so a failed write is not repeated.
 - 782f9d35f, by which a swapped actor's failover goes by what it has changed, came without a test.
+
+## Why it is off by default
+
+It was on wherever the swap was private. An upgrade would then have overcommitted every host that happens to have zram, and nobody would have chosen that.
+
+| Against the default | Evidence |
+|---|---|
+| More seconds are lost at a death | 9.1 against 3.6 at p99, in the only comparison |
+| Actors are unsaved after a worker's restart, and so in each upgrade | Over 5 minutes under emulation; over one by arithmetic on real disks |
+| Two runs on a swap file did not end in time | Not explained |
+
+Whoever wants the density has to set the swap up anyway, and now adds `swap: private`.
+The restart stays a known issue. To spare its reading, the tracking of writes would have to outlive the worker, together with the pages that it has reported and no commit has taken. That was not built.

@@ -1,12 +1,12 @@
 #!/bin/bash
 # Has one worker hold waiting agents of three times its memory: through a drain, all of them waking at once, a restart and a death.
-# The first machine's swap is in memory, which needs no setting, and that of the others is a plain file. See journal/reclaim.md.
+# The first machine's swap is in memory, which counts as private, and that of the others is a plain file. See journal/reclaim.md.
 # shellcheck source-path=SCRIPTDIR
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . test/kernels/cluster.sh
 memory=1792M actors=(agent-{1..8})
-small='stage-memory: 64MiB' plain=$'\nswap: any'
+small='stage-memory: 64MiB' private=$'\nswap: private' plain=$'\nswap: any'
 # zramctl would first reset the new device, which fails while udev has that open.
 in_memory='modprobe zram && echo 6G >/sys/block/zram0/disksize && ln -s /dev/zram0 /swap' on_disk='fallocate -l 7G /swap'
 
@@ -42,7 +42,7 @@ power_on 11 "$oldest"
 power_on 12 "$newest"
 make_swap=$in_memory prepare 11
 make_swap=$on_disk prepare 12
-settings=$small start_worker 11
+settings=$small$private start_worker 11
 size=$((3 * $(figure 11 MemTotal) / ${#actors[@]} + 1))
 step "run ${#actors[@]} agents of $size MiB"
 for actor in "${actors[@]}"; do start_agent "$actor"; done

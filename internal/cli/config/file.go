@@ -99,9 +99,9 @@ type File struct {
 	Show      []string `yaml:"show,omitempty" for:"worker" help:"further paths in the host's /etc and /opt that every tenant's actors see"`
 	Sandboxes string   `yaml:"sandboxes,omitempty" for:"worker" help:"whether actors may make namespaces and mounts, and use Landlock: allow or deny (default allow)"`
 	Memory    Size     `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
-	// With Swap set to any, a worker holds about three times as many waiting actors on a host whose swap is plain. It is off because tenants'
-	// pages then lie on that disk in the clear. Set it if the disk is encrypted where the host cannot see that. See journal/reclaim.md.
-	Swap        string        `yaml:"swap,omitempty" for:"worker" help:"which swap may hold waiting actors' cold pages: private, which is encrypted or in memory, any or none (default private)"`
+	// With Swap, a worker holds up to three times as many waiting actors. It is off because those go unsaved for longer after a failover or the worker's
+	// restart. Set it where density matters more, and to any only if the disk is encrypted where the host cannot see that. See journal/reclaim.md.
+	Swap        string        `yaml:"swap,omitempty" for:"worker" help:"which swap may hold waiting actors' cold pages: private, which is encrypted or in memory, any or none (default none)"`
 	Bandwidth   Size          `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
 	StageMemory Size          `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`
 	Lease       time.Duration `yaml:"lease,omitempty" for:"worker" help:"silence after which the worker counts as dead, from 500ms to 5s (default 1.5s)"`

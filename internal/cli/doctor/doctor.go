@@ -44,7 +44,7 @@ type check struct {
 const kernelTypes = "kernel types"
 
 // swap is only advice.
-const swap, swapRemedy = "swap", "to hold more waiting actors, add swap that is encrypted (crypttab) or in memory (zram), or set the worker's swap to any"
+const swap, swapRemedy = "swap", "to hold more waiting actors, add swap that is encrypted (crypttab) or in memory (zram), and set the worker's swap to private"
 
 const dirsRemedy = "keep /usr, /etc and the other system directories on ext4, XFS or Btrfs, not on an overlay"
 

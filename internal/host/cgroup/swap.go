@@ -80,7 +80,11 @@ func (g *Group) AllowSwap(on bool) error {
 	if g.swaps.Swap(on) == on {
 		return nil
 	}
-	return g.settleSwap()
+	err := g.settleSwap()
+	if err != nil { // So the next call tries again.
+		g.swaps.Store(!on)
+	}
+	return err
 }
 
 // Swaps reports what AllowSwap was last told.
@@ -145,11 +149,19 @@ func (g *Group) overdraftLocked() (excess, resident int64) {
 	return max(0, resident-stat["zswap"]+swapped-limit), resident - stat["swapcached"]
 }
 
+// sparedExcess returns by how much a group of version 2 may seem to be over its limit, before it is killed for that.
+func sparedExcess() int64 { return statLag + int64(runtime.NumCPU())*processorLag }
+
 // CheckFit returns an error if reading the group's pages back from swap would take it over its limit.
+// While its swap is open, it passes whatever [Group.EnforceLimit] spares: other pages then go out as those come in. So no group runs on unsaved.
 func (g *Group) CheckFit() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if excess, _ := g.overdraftLocked(); excess > 0 {
+	var spared int64
+	if g.paths.Memory == g.paths.Unified && g.Swaps() {
+		spared = sparedExcess()
+	}
+	if excess, _ := g.overdraftLocked(); excess > spared {
 		return fmt.Errorf("with what it has in swap, it holds %d MiB more than its limit: raise its --memory", (excess-1)>>20+1)
 	}
 	return nil
@@ -164,7 +176,7 @@ func (g *Group) EnforceLimit() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	excess, resident := g.overdraftLocked()
-	if excess <= statLag+int64(runtime.NumCPU())*processorLag || resident <= statLag {
+	if excess <= sparedExcess() || resident <= statLag {
 		return nil
 	}
 	open, err := readNumber(g.paths.Memory, "memory.swap.max")

@@ -198,3 +198,24 @@ func TestAGroupThatHasOutgrownItsLimitLivesOnUntilThatIsRaised(t *testing.T) {
 		t.Error("its new limit is not the one that it meets")
 	}
 }
+
+// Plain files stand for those of version 2, so that it needs no swap.
+func TestAGroupThatMaySwapIsEitherSavedOrKilled(t *testing.T) {
+	const limit, swapped = 1024 * mib, 512 * mib
+	for _, excess := range []int64{0, mib, sparedExcess(), sparedExcess() + mib} {
+		dir := t.TempDir()
+		for name, value := range map[string]int64{
+			"memory.current": limit - swapped + excess, "memory.swap.current": swapped, "memory.swap.max": 2 * limit, "memory.max": 0, "memory.stat": 0,
+		} {
+			check(t, os.WriteFile(filepath.Join(dir, name), fmt.Append(nil, value), 0o600))
+		}
+		g := &Group{paths: Paths{Memory: dir, Unified: dir}, limits: Limits{Memory: limit}}
+		check(t, g.AllowSwap(true))
+		refusal := g.CheckFit()
+		check(t, g.EnforceLimit())
+		written, err := readNumber(dir, "memory.max")
+		if killed := written != 0; err != nil || killed != (refusal != nil) || killed != (excess > sparedExcess()) {
+			t.Errorf("with %d bytes too many, its limit is enforced: %v, and a cut gets %v; %v", excess, killed, refusal, err)
+		}
+	}
+}

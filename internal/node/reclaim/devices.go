@@ -15,7 +15,7 @@ import (
 // A Setting says which swap may hold actors' pages, which are their tenants' secrets.
 type Setting string
 
-// The settings. The empty one is Private.
+// The settings. The empty one is None.
 const (
 	// Private allows swap that is encrypted or in memory.
 	Private Setting = "private"
@@ -43,7 +43,7 @@ type Swap struct {
 // The reasons why a host's swap is not used.
 var (
 	errNoSwap = errors.New("the host has no swap")
-	errOff    = errors.New("the worker's swap is set to none")
+	errOff    = errors.New("the worker's swap is not set to private or any")
 )
 
 // Usable returns why actors' pages may not go there.
@@ -51,7 +51,7 @@ func (s Swap) Usable(setting Setting) error {
 	switch {
 	case s.Areas == 0:
 		return errNoSwap
-	case setting == None:
+	case setting == None || setting == "":
 		return errOff
 	case s.Plain != "" && setting != Any:
 		return fmt.Errorf("the swap in %s is not known to be encrypted", s.Plain)

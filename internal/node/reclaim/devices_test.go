@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestOnlyPrivateSwapIsUsedWithoutASetting(t *testing.T) {
+func TestOnlyTheSwapThatTheSettingAllowsIsUsed(t *testing.T) {
 	sysfs := t.TempDir()
 	for path, text := range map[string]string{
 		"disk/size": "1", "zram/comp_algorithm": "lz4", "idle/comp_algorithm": "lz4", "idle/backing_dev": "none",
@@ -31,7 +31,7 @@ func TestOnlyPrivateSwapIsUsedWithoutASetting(t *testing.T) {
 		for _, device := range c.devices {
 			s.add(device, filepath.Join(sysfs, device))
 		}
-		if err := s.Usable(""); (err == nil) != c.private || s.Usable(Any) != nil || s.Usable(None) == nil {
+		if err := s.Usable(Private); (err == nil) != c.private || s.Usable(Any) != nil || s.Usable(None) == nil || s.Usable("") == nil {
 			t.Errorf("%v: %+v gave %v", c.devices, s, err)
 		}
 	}

@@ -191,7 +191,7 @@ func (r *Reclaimer) adoptSwap() bool {
 		}
 	}
 	if err != nil {
-		slog.Warn("waiting actors keep all their memory", "reason", err)
+		slog.Info("waiting actors keep all their memory", "reason", err)
 		return false
 	}
 	slog.Info("the cold pages of waiting actors go to swap")
