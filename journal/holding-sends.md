@@ -67,6 +67,6 @@ A model that had not written it tried real clients.
 | A client with a window of 16 KiB took 65 s for 3.4: I had assumed 32 KiB of credit | A silence of 1 s ends the wait. If the server then goes on at once, updates count as requests for 20 s. A reply of 10 s now takes 10.8. |
 | Small messages of gRPC, of the size of an update or a ping, waited up to 2 s | Pings are no longer left to routine cuts, so each can cause one. An update needs 1.5 KiB of input to be believed, and another small message ends the trust for 20 s. Frames of 4, 8 and 17 bytes then took 1 to 86 ms. |
 
-A client whose frames all have 4 or 17 bytes, each after 1.5 KiB of input, is still mistaken, and waits for routine cuts.
+A client whose frames all have 4 or 17 bytes, each after 1.5 KiB of input, is still mistaken, and waits for routine cuts. That is a known issue: under TLS nothing else tells it from an update, and a shorter wait would urge a cut for every real one.
 
 **My mistake in the second fix.** HTTP/2's preface is a small message, so every connection lost that trust for its first 20 s, and Go's updates used up the budget. The unit tests began in the middle of a reply, and passed. The next run of deaths showed it.

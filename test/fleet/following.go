@@ -6,6 +6,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // cutEvery is how often an emulated actor says that it has sent its follower a cut.
@@ -18,16 +19,16 @@ type following struct {
 
 	mu        sync.Mutex // guards the maps, which are replaced and never changed
 	followers map[string]string
-	held      map[string]uint64
+	held      map[string]heads.CutID
 }
 
 func newFollowing() *following { return &following{news: make(chan struct{}, 1)} }
 
 // Follow claims a cut of each actor's first instance.
 func (f *following) Follow(ids []string) {
-	held := make(map[string]uint64, len(ids))
+	held := make(map[string]heads.CutID, len(ids))
 	for _, id := range ids {
-		held[id] = 1
+		held[id] = heads.CutID{Epoch: 1}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -41,7 +42,7 @@ func (f *following) SetFollowers(addresses map[string]string) {
 	f.followers = addresses
 }
 
-func (f *following) Held() map[string]uint64 {
+func (f *following) Held() map[string]heads.CutID {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.held

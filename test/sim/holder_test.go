@@ -278,3 +278,26 @@ func adopting(t *testing.T, seed, role uint64, kind life.StepKind) (*Sim, *Worke
 	s.Run(time.Duration(seed) * 300 * time.Microsecond)
 	return s, holder
 }
+
+// Each follower's first report to the new leader has a cut, and either may come first.
+func TestANewLeaderTakesTheLaterOfTwoFollowersCuts(t *testing.T) {
+	for _, oldIsLate := range []bool{false, true} {
+		for seed := range *seeds / 10 {
+			s, owner, old := streaming(seed)
+			s.Run(time.Second)
+			next := s.Workers[slices.IndexFunc(s.Workers, func(w *Worker) bool { return w != owner && w != old })]
+			owner.ControllersCutUntil, next.ControllersCutUntil = s.now+time.Hour, s.now+100*time.Millisecond
+			if oldIsLate {
+				old.ControllersCutUntil = s.now + 700*time.Millisecond
+			}
+			owner.Stream("a0", next)
+			s.Run(10 * time.Millisecond)
+			newest := next.run.cuts["a0"]
+			owner.Kill()
+			s.Elect(0)
+			if s.Run(time.Minute); s.heads["a0"].manifest.Key != newest.Manifest.Key || len(s.Violations) > 0 {
+				t.Errorf("seed %d: the cut that %s had is lost, and %d older ones are adopted: %v", seed, next.Name, s.Adoptions, s.Violations)
+			}
+		}
+	}
+}

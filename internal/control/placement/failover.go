@@ -38,6 +38,8 @@ type failover struct {
 	// newHolder, unless it is nil, is the last worker to have begun to report a cut, which was of newEpoch.
 	newHolder *node
 	newEpoch  uint64
+	// rival is the latest of the cuts that first reports have had, while the record's CutHolder has not reported its own.
+	rival heldCut
 	// ownerDue is until when the owner may yet name newHolder. It is 0 once it has.
 	ownerDue time.Duration
 	slow     slowFollowers

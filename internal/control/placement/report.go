@@ -87,6 +87,8 @@ type Instance struct {
 	Busy bool
 	// Unrun says of a spent epoch that it never ran.
 	Unrun bool
+	// CutSequence, unless it is 0, orders the cuts that workers hold of one epoch.
+	CutSequence uint64
 
 	// countsHot is Hot, or else what was known of its actor.
 	countsHot bool

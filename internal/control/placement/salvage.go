@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -107,7 +108,7 @@ func (fo *failovers) probed(c *Command, outcome Outcome) {
 }
 
 // noteHeld takes a worker's own word for the cuts that it has. One that has just begun to hold an actor's has the newest, although the owner
-// may die before it says so. A first report does not show who began last, and counts only if the index names nobody.
+// may die before it says so. A first report does not show who began last, so the cuts in those are compared.
 func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
 	for _, in := range t.cuts {
 		if a := fo.s.actors[in.ID]; a != nil && a.failover.newHolder == t.node {
@@ -120,12 +121,52 @@ func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
 		if i, had := searchInstances(t.cuts, in.ID); had && t.cuts[i].Epoch == in.Epoch {
 			continue
 		}
-		a := fo.s.find(in.ID)
-		if in.Epoch >= a.failover.newEpoch && (a.at == nil || in.Epoch >= a.epoch) && (!first || a.CutHolder == "") {
-			a.failover.newHolder, a.failover.newEpoch, a.failover.ownerDue = t.node, in.Epoch, fo.s.now+ownersLag
+		a, cut := fo.s.find(in.ID), heldCut{t.node, in.Epoch, in.CutSequence}
+		if first {
+			cut = fo.compareFirst(a, cut)
+		}
+		if cut.holder != nil && cut.epoch >= a.failover.newEpoch && (a.at == nil || cut.epoch >= a.epoch) {
+			a.failover.newHolder, a.failover.newEpoch, a.failover.ownerDue = cut.holder, cut.epoch, fo.s.now+ownersLag
 		}
 	}
 	t.cuts = held
+}
+
+// A heldCut is a cut as its holder has reported it. The zero value is none.
+type heldCut struct {
+	holder          *node
+	epoch, sequence uint64
+}
+
+// precedes reports whether c is known to be the earlier. A worker of version 6 tells no sequence.
+func (c heldCut) precedes(other heldCut) bool {
+	return c.holder != nil && (c.epoch < other.epoch || c.epoch == other.epoch && c.sequence != 0 && c.sequence < other.sequence)
+}
+
+// heldBy returns the cut of an actor that n has reported. N may be nil.
+func heldBy(n *node, a *actor) heldCut {
+	if n != nil && n.current != nil {
+		if i, has := searchInstances(n.current.cuts, a.ID); has {
+			return heldCut{n, n.current.cuts[i].Epoch, n.current.cuts[i].CutSequence}
+		}
+	}
+	return heldCut{}
+}
+
+// compareFirst takes a cut from a first report. It returns the one whose holder takes the place of the holder that is known, if any does.
+func (fo *failovers) compareFirst(a *actor, cut heldCut) heldCut {
+	f, named := &a.failover, fo.s.nodes[a.CutHolder]
+	known := heldBy(cmp.Or(f.newHolder, named), a)
+	switch {
+	case a.CutHolder == "" && !cut.precedes(known), known.precedes(cut):
+		return cut
+	case f.newHolder != nil:
+	case cut.holder == named && cut.precedes(f.rival) && heldBy(f.rival.holder, a).holder != nil:
+		return f.rival
+	case f.rival.holder == nil || f.rival.precedes(cut):
+		f.rival = cut
+	}
+	return heldCut{}
 }
 
 // canCommit reports whether a worker is in a state to commit a cut now.

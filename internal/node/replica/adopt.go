@@ -116,14 +116,14 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	return nil, nil
 }
 
-// Held returns, by actor, the epoch of each provisional cut that the set has.
-func (s *Set) Held() map[string]uint64 {
+// Held returns, by actor, each provisional cut that the set has.
+func (s *Set) Held() map[string]heads.CutID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held := map[string]uint64{}
+	held := map[string]heads.CutID{}
 	for id, c := range s.copies {
 		if cut := c.cache.Provisional(); cut.Exists() {
-			held[id] = cut.Epoch
+			held[id] = heads.CutID{Epoch: cut.Epoch, Sequence: cut.Cut.Sequence}
 		}
 	}
 	return held

@@ -33,7 +33,7 @@ func (p *fedPair) deliver(files uint64) *snapshot.Offer {
 		keys, err = p.follower.TakeOffer("a", offer)
 		p.check(err)
 	}
-	if p.follower.Held()["a"] == 0 {
+	if p.follower.Held()["a"].Epoch == 0 {
 		p.t.Fatalf("the follower lacks %q", keys)
 	}
 	return offer

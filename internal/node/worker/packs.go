@@ -8,6 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/ship"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // actors returns nil if the worker's host is a stand-in, which takes no provisional cuts.
@@ -27,7 +28,7 @@ type Pretender interface {
 
 // A holder is what reports need of a worker's copies of others' actors.
 type holder interface {
-	Held() map[string]uint64
+	Held() map[string]heads.CutID
 	NewlyHeld() <-chan struct{}
 }
 
@@ -51,10 +52,11 @@ func (w *worker) watchHeld() error {
 		}
 		held := copies.Held()
 		w.mu.Lock()
-		if !maps.Equal(held, w.held) {
+		if !maps.EqualFunc(held, w.held, func(a, b heads.CutID) bool { return a.Epoch == b.Epoch }) { // Only a new leader needs the sequences.
 			w.version++
-			w.held, w.heldSince = held, w.version
+			w.heldSince = w.version
 		}
+		w.held = held
 		w.mu.Unlock()
 		if news {
 			w.hurry()
