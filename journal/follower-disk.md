@@ -54,6 +54,13 @@ Two typical agents on `--as-s3` had 1.7 times their live size on their followers
 
 ## Not done
 
+**An owner's disk with room for one cut** refuses the next, since the last stays until that is whole. The follower's cut then ages until a commit comes, which is a known issue. With 144 MiB of disk and the store hung, an actor of 72 MiB had no recent cut on its follower after 30 s, and with ten times the disk it had. These cures were only reasoned:
+
+| Cure | Why not |
+|---|---|
+| Remove the packs that the new cut replaces first | A commit under way still reads them, and a failed cut would leave neither |
+| Keep the spool in memory, as a follower does | The likeliest. But it would take that memory from the cuts that this worker holds for others, on a disk that has no room for those, and a restart would lose it |
+
 A commit from the spool moves 32 MB of old packs at most, and none that is under four generations old. By arithmetic, a hot actor with 5 GiB of files then has three to five times its live size in the store. Its follower is spared that by the mirror.
 
 A second reader, a model, found no fault by reading. It noted that a mirrored pack is dropped even if a newer generation has left it and the cut still reads it. That matters only while the store sheds history at once.
