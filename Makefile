@@ -30,11 +30,14 @@ demo: setup build
 # Most packages start processes of their own, so each gets about four cores. Vetting is left to lint.
 TEST := $(ROOT) env "STET_BINARY=$(CURDIR)/bin/stet" go test -count 1 -vet=off -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
 LONG := ./test/e2e ./test/check ./test/clustertest ./test/sim ./test/fidelity/... ./test/manual ./test/kubernetes ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
+# These test device numbers, which any other test's mount can take, and hold the machine's lock on them for seconds.
+ALONE := ./internal/host/devnum ./internal/host/sandbox
 # Of the long suites, these tests of the main job are in the usual run.
 MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster|ChainOfFiftyIncrementsEqualsAFullCopy|RandomOperationsMatchTheirModel|FailedCutsLoseNoPage)'
 
 test: setup build
-	$(TEST) $$(go list ./... | grep -vxF "$$(go list $(LONG))")
+	$(TEST) $$(go list ./... | grep -vxF "$$(go list $(LONG) $(ALONE))")
+	$(TEST) -p 1 $(ALONE)
 	$(TEST) ./test/e2e ./internal/engine/memory -run $(MAIN_JOB)
 	$(TEST) ./test/sim -seeds 10 -skip TestAWeek
 

@@ -114,7 +114,7 @@ func TestATimerForATimeOnTheWallClockKeepsIt(t *testing.T) {
 func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
-	a.Start("sh", "-c", "echo running; while :; do : >ran; done").Expect("running\n")
+	a.Start("sh", "-c", ": >ran; echo running; while :; do : >ran; done").Expect("running\n")
 	a.Hold()
 	must(t, a.TryRestore())
 	cpu, err := a.Sandbox.Cgroup().CPUTime()

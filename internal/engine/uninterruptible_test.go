@@ -21,11 +21,16 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-func expectPutOff(t *testing.T, a *enginetest.Actor, o engine.CutOptions, reason string) {
+// expectPutOff passes over stops that a busy host has made too slow to get that far.
+func expectPutOff(t *testing.T, a *enginetest.Actor, reason string) {
 	t.Helper()
-	group, err := tracee.Stop(t.Context(), a.Sandbox.Pid(), tracee.Options{Limit: policy.FirstLimit})
-	if err == nil {
-		_, err = group.Release()
+	must(t, tracee.Prepare())
+	var err error = obstacle.SlowStop
+	for began := time.Now(); errors.Is(err, obstacle.SlowStop) && time.Since(began) < a.Timeout; {
+		var group *tracee.Group
+		if group, err = tracee.Stop(t.Context(), a.Sandbox.Pid(), tracee.Options{Limit: policy.FirstLimit}); err == nil {
+			_, err = group.Release()
+		}
 	}
 	if !errors.Is(err, obstacle.Busy) || !strings.Contains(err.Error(), reason) {
 		t.Errorf("want a stop that is put off for %q, got %v", reason, err)
@@ -37,7 +42,7 @@ func TestACutWaitsForALingeringClose(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("testdata/uninterruptible.c", "linger")
 	out.Expect("begun")
-	expectPutOff(t, a, engine.CutOptions{Routine: true}, "lingers")
+	expectPutOff(t, a, "lingers")
 	out.Send("x")
 	out.Succeed()
 	a.Cut()
@@ -68,7 +73,7 @@ func TestAStopGivesAParentTimeToReapACoreDump(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("testdata/uninterruptible.c", "unreaped")
 	out.Expect("begun")
-	expectPutOff(t, a, engine.CutOptions{}, "has just written a core dump")
+	expectPutOff(t, a, "has just written a core dump")
 	a.Cut()
 	out.Send("x")
 	out.Succeed()
@@ -103,7 +108,7 @@ func TestACutWaitsForACoreDump(t *testing.T) {
 			t.Fatalf("no dump begins: %v", err)
 		}
 	}
-	expectPutOff(t, a, engine.CutOptions{}, "core dump")
+	expectPutOff(t, a, "core dump")
 	if err := release(); err != nil {
 		t.Fatal(err)
 	}

@@ -95,6 +95,8 @@ type Actor struct {
 	Flat bool
 	// Swaps lets the pages of each later engine's sandbox go to swap.
 	Swaps bool
+	// ComparesDevices has a restore turned away, as by a worker, while another mount of the machine has taken an overlay's number.
+	ComparesDevices bool
 	// Timeout begins as [Timeout]. A test whose steps take seconds on an idle host raises it.
 	Timeout time.Duration
 	// HostFiles may be replaced before a restore.
@@ -304,7 +306,15 @@ func (a *Actor) Reboot() {
 	base := a.Store.Space(volume.Space)
 	unlinked := make([]byte, a.Store.Space(volume.UnlinkedSpace).Present().Len())
 	a.must(a.Store.Space(volume.UnlinkedSpace).Read(context.Background(), unlinked, 0))
-	a.boot(needs, func(context.Context) (page.Space, error) { return base, nil }, unlinked)
+	for began := time.Now(); ; a.Kill() {
+		a.boot(needs, func(context.Context) (page.Space, error) { return base, nil }, unlinked)
+		got := a.Sandbox.Devices().Overlays
+		if !a.ComparesDevices || maps.Equal(got, needs.Devices.Overlays) || time.Since(began) > a.Timeout {
+			return
+		}
+		a.t.Logf("turned away with the device numbers %v in place of %v", got, needs.Devices.Overlays)
+		time.Sleep(time.Since(began) / 2)
+	}
 }
 
 // TryRestore reboots the actor and restores its last committed cut, which stays stopped until Tree.Resume.

@@ -64,6 +64,7 @@ func TestKinds(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				a, out := start(t, program, name)
+				a.ComparesDevices = name == "numbers"
 				a.Cut()
 				a.Cut()
 				out.Send("x")

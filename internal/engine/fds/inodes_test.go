@@ -68,6 +68,7 @@ func TestChangedHostFiles(t *testing.T) {
 				size = volume.MinSize
 			}
 			a := enginetest.NewOnDisk(t, size)
+			a.ComparesDevices = true
 			out := a.Start(dir+"/program", strings.TrimSuffix(name, "_elsewhere"), dir)
 			if out.Expect("ready\n"); name == "upgraded" || name == "locked_twins" {
 				install("a", []byte("the host's next build"))

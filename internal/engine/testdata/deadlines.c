@@ -3,7 +3,7 @@
 #include <linux/futex.h>
 #include <sys/ptrace.h>
 
-enum { TIMEOUT = 4, WAITED = 2, CALLS = 5 };
+enum { TIMEOUT = 12, WAITED = 4, CALLS = 5 };
 
 static double now(void) {
 	struct timespec t;
@@ -31,6 +31,7 @@ int main(int argc, char **argv) {
 		if (!(children[i] = fork())) wait_in(i), _exit(now() - began < TIMEOUT);
 		CHECK(!traced || !ptrace(PTRACE_SEIZE, children[i], 0, 0));
 	}
+	for (int i = 0; i < calls; i++) await_asleep(children[i]);
 	sleep(WAITED);
 	for (int i = 0; i < calls && !traced; i++) CHECK(!kill(children[i], SIGSTOP) && waitpid(children[i], NULL, WUNTRACED) > 0);
 	double found = now();

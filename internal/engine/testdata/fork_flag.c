@@ -24,5 +24,9 @@ int main(void) {
 	set_up_generator(new_page());
 	CHECK(!madvise((void *)(own = new_page()), 4096, MADV_WIPEONFORK));
 	*own = 1;
-	for (dprintf(1, "ready\n"); read(0, &(char){0}, 1) == 1; *generators = 1) dprintf(1, "%d %d\n", *generators, *own);
+	for (dprintf(1, "ready\n"); read(0, &(char){0}, 1) == 1;) {
+		int was = *generators;
+		*generators = 1; // A cut may follow the line at once.
+		dprintf(1, "%d %d\n", was, *own);
+	}
 }

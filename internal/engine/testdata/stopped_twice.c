@@ -24,14 +24,6 @@ static long wait_in(int call) {
 	}
 }
 
-static void await_sleep(pid_t child) {
-	char path[32], state = 0;
-	for (sprintf(path, "/proc/%d/stat", child); state != 'S'; usleep(1000)) {
-		FILE *f = fopen(path, "r");
-		CHECK(f && fscanf(f, "%*d %*s %c", &state) == 1 && !fclose(f) && state != 'Z');
-	}
-}
-
 int main(int argc, char **argv) {
 	pid_t children[CALLS];
 	for (int i = 0; i < CALLS; i++) {
@@ -39,7 +31,7 @@ int main(int argc, char **argv) {
 		if (!child) _exit(wait_in(i));
 		for (int n = 0; n < 2; n++) {
 			CHECK(!kill(child, SIGCONT));
-			await_sleep(child);
+			await_asleep(child);
 			CHECK(!kill(child, SIGSTOP) && waitpid(child, NULL, WUNTRACED) == child);
 		}
 		if (argc == 1) continue;
@@ -47,13 +39,13 @@ int main(int argc, char **argv) {
 		CHECK(!ptrace(PTRACE_SYSCALL, child, 0, 0) && waitpid(child, NULL, 0) == child);
 		if (argc == 2) continue;
 		CHECK(!ptrace(PTRACE_DETACH, child, 0, 0) && !kill(child, SIGCONT));
-		await_sleep(child);
+		await_asleep(child);
 		CHECK(!ptrace(PTRACE_SEIZE, child, 0, 0));
 	}
 	CHECK(dprintf(1, "ready\n") > 0 && getchar() == '\n');
 	for (int i = 0; i < CALLS; i++) {
 		if (argc < 3) CHECK(!kill(children[i], SIGCONT) && (argc == 1 || !ptrace(PTRACE_DETACH, children[i], 0, 0)));
-		await_sleep(children[i]);
+		await_asleep(children[i]);
 		CHECK(!kill(children[i], SIGKILL));
 	}
 }

@@ -7,18 +7,9 @@ static int ends[2], numbers[count];
 static struct iovec vectors[count];
 static struct mmsghdr messages[count];
 
-static void await_sleep(pid_t child) {
-	char path[32], text[256];
-	sprintf(path, "/proc/%d/status", child);
-	for (*text = 0; !strstr(text, "(sleeping)"); usleep(1000)) {
-		int fd = open(path, O_RDONLY);
-		CHECK(read(fd, memset(text, 0, sizeof text), sizeof text - 1) > 0 && close(fd) == 0 && !strstr(text, "(zombie)"));
-	}
-}
-
 // interrupt saves the actor while the child sleeps.
 static void interrupt(pid_t child) {
-	await_sleep(child);
+	await_asleep(child);
 	checkpoint();
 }
 
@@ -112,10 +103,10 @@ static void receive_nothing_for(struct timespec timeout, int wanted) {
 	pid_t child = fork();
 	if (!child) _exit(write(ends[0], "", 1) != 1 || recvmmsg(ends[0], messages, 2, 0, &timeout) != wanted || (wanted == 1 && (timeout.tv_sec || timeout.tv_nsec)));
 	CHECK(read(ends[1], got, 1) == 1);
-	await_sleep(child);
+	await_asleep(child);
 	usleep(1500000);
 	checkpoint();
-	await_sleep(child);
+	await_asleep(child);
 	for (int i = 0; i < wanted; i++) CHECK(write(ends[1], "", 1) == 1);
 }
 

@@ -20,8 +20,12 @@ import (
 
 // killing is a job that kills those whom it names, of the ptrace server, the worker and the keeper. It may also stop or hang.
 var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{}, err error) {
+	worker := os.Getppid()
+	if strconv.Itoa(worker) != os.Getenv("WORKER") { // An orphan's parent is the machine's init, whose descendants are all processes.
+		return none, errors.New("the worker has ended")
+	}
 	if strings.Contains(who, "server") {
-		helpers, _ := tracee.Walk(pidns.HostPID(os.Getppid()))
+		helpers, _ := tracee.Walk(pidns.HostPID(worker))
 		for _, pid := range helpers[1:] {
 			if pid != pidns.Self() {
 				err = unix.Kill(int(pid), unix.SIGKILL)
@@ -29,7 +33,7 @@ var killing = nscall.NewJob("killing", func(who string, _ []int) (none struct{},
 		}
 	}
 	if strings.Contains(who, "worker") {
-		err = unix.Kill(os.Getppid(), unix.SIGKILL)
+		err = unix.Kill(worker, unix.SIGKILL)
 	}
 	if strings.Contains(who, "keeper") {
 		err = unix.Kill(os.Getpid(), unix.SIGKILL)
@@ -48,7 +52,7 @@ func init() {
 	reexec.Register("doomed-keeper", func() {
 		pid, _ := pidns.Parse[pidns.HostPID](os.Args[1])
 		g, err := tracee.Stop(context.Background(), pid, patient)
-		if err != nil {
+		if err = errors.Join(err, os.Setenv("WORKER", strconv.Itoa(os.Getpid()))); err != nil {
 			log.Fatal(err)
 		}
 		for err = nscall.ErrStarting; errors.Is(err, nscall.ErrStarting); time.Sleep(time.Millisecond) {

@@ -24,6 +24,7 @@ func TestASleeperWhoseCallEndsAsItIsStoppedSpoilsThePause(t *testing.T) {
 	out.Expect("running\n")
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
 	awaitCall(t, pids[1], unix.SYS_WAIT4)
+	awaitCall(t, pids[0], unix.SYS_RT_SIGTIMEDWAIT)
 	out.Send("\n")
 	out.Expect("moved\n")
 	_, tids := tracee.Walk(pids[0])

@@ -69,8 +69,8 @@ func init() {
 	})
 }
 
+// It is not parallel, as another test's mount could take a number in the moment for which that is free.
 func TestAKilledWorkersNumbersComeFreeOnlyUnderTheLock(t *testing.T) {
-	t.Parallel()
 	c := newConfig(t)
 	config, err := json.Marshal(c)
 	check(t, err, devnum.Hold())

@@ -60,5 +60,14 @@ static inline void cut_until_tracked(void *p) {
 	}
 }
 
+// await_asleep returns once a process sleeps. It must not end first.
+static inline void await_asleep(pid_t pid) {
+	char path[32], state = 0;
+	for (sprintf(path, "/proc/%d/stat", pid); state != 'S'; usleep(1000)) {
+		FILE *f = fopen(path, "r");
+		CHECK(f && fscanf(f, "%*d %*s %c", &state) == 1 && !fclose(f) && state != 'Z');
+	}
+}
+
 // refused returns after a cut has failed with an error that holds the given words.
 #define refused(words) ask("refused " words)
