@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // storeOf returns a client of a local cluster's store.
@@ -25,7 +26,7 @@ func storeOf(t *testing.T, c *localtest.Cluster) blob.Store {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return store
+	return blobtest.Settled{Store: store}
 }
 
 func TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *cluster) metaSize(i int) int64 {
 
 // replace puts an object in the place of any other, and so into the metadata.
 func (c *cluster) replace(key string, data []byte) error {
-	_, err := c.nodes[0].s3.Put(c.t.Context(), key, data, blob.Condition{ETag: "*"})
+	_, err := c.settled(0).Put(c.t.Context(), key, data, blob.Condition{ETag: "*"})
 	return err
 }
 

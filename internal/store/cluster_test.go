@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/loopback"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/data"
 	"github.com/stet-run/stet/internal/store/replicator"
@@ -377,6 +378,9 @@ func content(seed, size int) []byte {
 	must(rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data))
 	return data
 }
+
+// settled returns a node's client for calls that must have a definite answer.
+func (c *cluster) settled(i int) blob.Store { return blobtest.Settled{Store: c.nodes[i].s3} }
 
 // put writes an object through a node, trying until that is acknowledged.
 func (c *cluster) put(i int, key string, data []byte) (etag string) {

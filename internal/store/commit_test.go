@@ -14,6 +14,10 @@ import (
 // committer returns a streaming client of these nodes.
 func (c *cluster) committer(nodes ...int) blob.Store { return c.streaming(c.clientConfig(nodes...)) }
 
+func (c *cluster) settledCommitter(nodes ...int) blob.Store {
+	return blobtest.Settled{Store: c.committer(nodes...)}
+}
+
 // streaming returns a client that has heard that the store takes commit streams.
 func (c *cluster) streaming(cfg blob.Config) blob.Store {
 	s := must(blob.NewS3(cfg))
@@ -34,11 +38,11 @@ func TestARepeatedCommitLandsOnceAndARefusedOneLeavesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	first := commitOf(c.committer(0), "head", 1, blob.Condition{Absent: true})
-	etag := must(c.committer(0).Commit(t.Context(), first))
-	if again, err := c.committer(1).Commit(t.Context(), first); again != etag {
+	etag := must(c.settledCommitter(0).Commit(t.Context(), first))
+	if again, err := c.settledCommitter(1).Commit(t.Context(), first); again != etag {
 		t.Fatalf("through another node: tag %s, not %s: %v", again, etag, err)
 	}
-	s := c.committer(2)
+	s := c.settledCommitter(2)
 	if _, err := s.Commit(t.Context(), commitOf(s, "head", 2, blob.Condition{Absent: true})); !errors.Is(err, blob.ErrPrecondition) {
 		t.Fatalf("a rival: %v", err)
 	}
@@ -90,7 +94,7 @@ func TestACommitThatReachesNoQuorumSaysThatItIsUnsent(t *testing.T) {
 		c.start(i)
 	}
 	c.waitReady()
-	if _, _, err := c.committer(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
+	if _, _, err := c.settled(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("the head: %v", err)
 	}
 }

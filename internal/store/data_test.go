@@ -243,7 +243,7 @@ func TestACopyThatLandsAfterItsDeletionIsCollected(t *testing.T) {
 	c.put(0, "key", content(1, 50_000))
 	c.waitBlobs(1, 2)
 	late := c.blobs(2)[0]
-	if err := must(blob.NewS3(c.clientConfig(1))).Delete(t.Context(), "key"); err != nil {
+	if err := c.settled(1).Delete(t.Context(), "key"); err != nil {
 		t.Fatal(err)
 	}
 	c.waitBlobs(0, c.all()...)
@@ -316,8 +316,8 @@ func TestFullDisks(t *testing.T) {
 		}
 		return nil
 	})
-	etag := must(c.nodes[0].s3.Put(t.Context(), "head", []byte("leases and heads go on"), blob.Condition{Absent: true}))
-	must(c.nodes[0].s3.Put(t.Context(), "head", content(2, 200_000), blob.Condition{ETag: etag}))
+	etag := must(c.settled(0).Put(t.Context(), "head", []byte("leases and heads go on"), blob.Condition{Absent: true}))
+	must(c.settled(0).Put(t.Context(), "head", content(2, 200_000), blob.Condition{ETag: etag}))
 	c.expect(0, objects)
 	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "key1") })
 	full[0].Store(false)

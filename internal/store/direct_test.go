@@ -179,7 +179,7 @@ func TestABadDirectUploadIsRefusedAndDeleted(t *testing.T) {
 	forEachLayout(t, func(n *testNode) { n.cfg.AccessKey, n.cfg.SecretKey = key.Access, key.Secret }, func(c *codedCluster, code erasure.Code, waitStored func(int)) {
 		ctx, data := c.t.Context(), content(1, packSize)
 		must(snapshot.NewRepo(c.client).Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "owner", Lease: "1"}))
-		must(c.client.Put(ctx, heads.ConfinedKey, nil, blob.Condition{}))
+		c.put(0, heads.ConfinedKey, nil)
 		refuse := func(what, words string, u *manualUpload) {
 			c.t.Helper()
 			c.expectRefusal(what, words, func() error { return u.finish(0) })

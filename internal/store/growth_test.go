@@ -246,7 +246,7 @@ func TestACommitOfOneWhoHasNotHeardOfASplitLandsAndKeepsItsGuard(t *testing.T) {
 	c := startCluster(t, 3)
 	var stale []blob.Store
 	for range 3 {
-		stale = append(stale, c.committer(0))
+		stale = append(stale, c.settledCommitter(0))
 	}
 	groupOf := func(key string, groups int) int { return blob.GroupOf("stet/"+key, groups) }
 	var parted []string // They share a group with the head until the split.
@@ -284,7 +284,7 @@ func TestACommitOfOneWhoHasNotHeardOfASplitLandsAndKeepsItsGuard(t *testing.T) {
 	if _, err := stale[2].Commit(t.Context(), late); !errors.Is(err, blob.ErrPrecondition) {
 		t.Errorf("a deletion from before the last recovery: %v", err)
 	}
-	if _, _, err := c.nodes[0].s3.Get(t.Context(), parted[1]); !errors.Is(err, blob.ErrNotFound) {
+	if _, _, err := c.settled(0).Get(t.Context(), parted[1]); !errors.Is(err, blob.ErrNotFound) {
 		t.Errorf("what the commit has dropped: %v", err)
 	}
 	c.expect(1, map[string][]byte{"head": commit.Data, parted[0]: commit.Pack, parted[2]: objects[parted[2]]})

@@ -13,7 +13,7 @@ import (
 func TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 3), t.Context()
-	s := c.committer(c.all()...)
+	s := c.settledCommitter(c.all()...)
 	key, guard := blobtest.Beside(s, "head", "pack"), blobtest.Beside(s, "head", recovery.GuardPrefix)
 	deletes := func(commit blob.Commit, value string, want error) bool {
 		must(s.Put(ctx, key, []byte("x"), blob.Condition{}))

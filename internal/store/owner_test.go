@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/snapshot/images"
@@ -47,7 +48,7 @@ func (c keyedCluster) clientWith(key pki.StoreKey) blob.Store {
 		}
 		return nil
 	})
-	return s
+	return blobtest.Settled{Store: s}
 }
 
 // beside returns a key with that prefix which a commit can carry with a head.

@@ -164,7 +164,7 @@ func TestNodeFarBehindGetsSnapshots(t *testing.T) {
 	c.waitJoined(2)
 	c.shutDown(1)
 	c.expect(2, objects)
-	if _, _, err := c.nodes[2].s3.Get(t.Context(), "gone1"); !errors.Is(err, blob.ErrNotFound) {
+	if _, _, err := c.settled(2).Get(t.Context(), "gone1"); !errors.Is(err, blob.ErrNotFound) {
 		t.Errorf("a deleted object: %v", err)
 	}
 }

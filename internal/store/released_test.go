@@ -102,7 +102,7 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 			t.Errorf("node %d has %d damaged blobs", i, damaged)
 		}
 	}
-	s := c.nodes[1].s3
+	s := c.settled(1)
 	if _, _, err := s.Get(t.Context(), "deleted"); !errors.Is(err, blob.ErrNotFound) {
 		t.Errorf("a deleted object: %v", err)
 	}

@@ -201,7 +201,7 @@ func TestAStoreMakesRoomForTheWorkersOnItsDisk(t *testing.T) {
 	}
 	c.waitReady()
 	client := c.nodes[0].s3
-	must(client.Put(t.Context(), "large", content(1, size), blob.Condition{}))
+	c.put(0, "large", content(1, size))
 	worker := must(room.OpenNeighbours(shared, "worker", c.nodes[0].cfg.Dir))
 	for _, step := range []struct {
 		spare int64

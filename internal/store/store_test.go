@@ -53,7 +53,7 @@ func TestOneWinnerAmongCreatesOnAllNodes(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	stored, _, err := c.nodes[0].s3.Get(t.Context(), "key")
+	stored, _, err := c.settled(0).Get(t.Context(), "key")
 	if err != nil {
 		t.Fatal(err)
 	}

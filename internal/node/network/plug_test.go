@@ -97,10 +97,14 @@ func TestAPlugTellsOfQuestionsAndAsksThemAgain(t *testing.T) {
 	if reply, err := (&dns.Conn{Conn: resolver}).ReadMsg(); err != nil || len(reply.Answer) != 1 {
 		t.Errorf("the query has the reply %v: %v", reply, err)
 	}
-	if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(patience.Milliseconds())); n != 1 {
+	n, err := 0, error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		n, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(patience.Milliseconds()))
+	}
+	if n != 1 {
 		t.Errorf("it has not connected: %v", err)
 	}
-	_, err := unix.Getpeername(fd)
+	_, err = unix.Getpeername(fd)
 	must(t, err)
 }
 

@@ -17,11 +17,11 @@ import (
 
 // Contract checks everything that Stet assumes of a store. It writes under "contract/".
 func Contract(t *testing.T, s blob.Store) {
-	for name, check := range map[string]func(*testing.T, blob.Store, string){
+	for name, check := range map[string]func(*testing.T, Settled, string){
 		"reads": checkReads, "conditions": checkConditions, "create race": checkCreateRace, "list": checkList,
 		"commits": checkCommits, "commit race": checkCommitRace,
 	} {
-		t.Run(name, func(t *testing.T) { check(t, s, "contract/"+name) })
+		t.Run(name, func(t *testing.T) { check(t, Settled{s}, "contract/"+name) })
 	}
 	if err := blob.Probe(t.Context(), s); err != nil {
 		t.Errorf("probe: %v", err)
@@ -34,22 +34,16 @@ func noise(seed byte, n int) []byte {
 	return p
 }
 
-func put(t *testing.T, s blob.Store, key string, data []byte, cond blob.Condition, want error) string {
+func put(t *testing.T, s Settled, key string, data []byte, cond blob.Condition, want error) string {
 	t.Helper()
 	etag, err := s.Put(t.Context(), key, data, cond)
-	if want != nil && err != nil && !errors.Is(err, want) { // One of two servers that got it may have been slow to refuse.
-		err = blob.Retry(t.Context(), len(data), func(context.Context) (err error) {
-			etag, err = s.Put(t.Context(), key, data, cond)
-			return err
-		})
-	}
 	if !errors.Is(err, want) {
 		t.Fatalf("put %s with %+v: got %v, want %v", key, cond, err, want)
 	}
 	return etag
 }
 
-func holds(t *testing.T, s blob.Store, key string, want []byte, wantTag string) {
+func holds(t *testing.T, s Settled, key string, want []byte, wantTag string) {
 	t.Helper()
 	got, etag, err := s.Get(t.Context(), key)
 	if err != nil || !bytes.Equal(got, want) || etag != wantTag {
@@ -57,7 +51,7 @@ func holds(t *testing.T, s blob.Store, key string, want []byte, wantTag string) 
 	}
 }
 
-func checkReads(t *testing.T, s blob.Store, key string) {
+func checkReads(t *testing.T, s Settled, key string) {
 	for _, size := range []int{0, 1, 5000, 3<<20 + 17} {
 		data := noise(1, size)
 		holds(t, s, key, data, put(t, s, key, data, blob.Condition{}, nil))
@@ -67,7 +61,7 @@ func checkReads(t *testing.T, s blob.Store, key string) {
 				t.Fatalf("read %v of %d bytes: wrong bytes or %v", r, size, err)
 			}
 		}
-		if s.ReadAt(t.Context(), key, make([]byte, size+1), 0) == nil {
+		if s.Store.ReadAt(t.Context(), key, make([]byte, size+1), 0) == nil {
 			t.Fatalf("a read past the end of %d bytes succeeded", size)
 		}
 	}
@@ -76,7 +70,7 @@ func checkReads(t *testing.T, s blob.Store, key string) {
 	}
 }
 
-func checkConditions(t *testing.T, s blob.Store, key string) {
+func checkConditions(t *testing.T, s Settled, key string) {
 	first := put(t, s, key, []byte("1"), blob.Condition{Absent: true}, nil)
 	put(t, s, key, []byte("x"), blob.Condition{Absent: true}, blob.ErrPrecondition)
 	second := put(t, s, key, []byte("2"), blob.Condition{ETag: first}, nil)
@@ -93,7 +87,7 @@ func checkConditions(t *testing.T, s blob.Store, key string) {
 	}
 }
 
-func checkCreateRace(t *testing.T, s blob.Store, key string) {
+func checkCreateRace(t *testing.T, s Settled, key string) {
 	const size = 1 << 20
 	var tags [32]string
 	var errs [32]error
@@ -118,7 +112,7 @@ func Beside(s blob.Store, head, prefix string) string {
 	}
 }
 
-func checkCommits(t *testing.T, s blob.Store, head string) {
+func checkCommits(t *testing.T, s Settled, head string) {
 	etag, last := put(t, s, head, []byte("first"), blob.Condition{Absent: true}, nil), ""
 	for i, size := range []int{1, 70_000, blob.MaxCarried - 1, blob.MaxCarried, 5, 5, 5} {
 		c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, i)), Pack: noise(byte(i), size), Key: head, Data: fmt.Appendf(nil, "%*d", 30_000*i, i), Condition: blob.Condition{ETag: etag}}
@@ -154,7 +148,7 @@ func checkCommits(t *testing.T, s blob.Store, head string) {
 
 // Commits that travel together succeed or fail alone, and race with plain swaps too.
 // checkCommitRace names no pack as if its head were a folder, which Stet never does and SeaweedFS refuses.
-func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
+func checkCommitRace(t *testing.T, s Settled, prefix string) {
 	var wg sync.WaitGroup
 	var mayHaveWon [8][6]bool
 	for h := range mayHaveWon {
@@ -164,9 +158,9 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 		for i := range mayHaveWon[h] {
 			c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, "-pack/", i)), Pack: noise(byte(i), 20_000), Key: head, Data: []byte{byte(i)}, Condition: cond}
 			wg.Go(func() {
-				commit := s.Commit
+				commit := s.Store.Commit
 				if i == 5 {
-					commit = func(ctx context.Context, c blob.Commit) (string, error) { return blob.CommitInTurn(ctx, s, c) }
+					commit = func(ctx context.Context, c blob.Commit) (string, error) { return blob.CommitInTurn(ctx, s.Store, c) }
 				}
 				// A swap that was sent to two servers may end in doubt, and is then repeated.
 				outcome := blob.Retry(t.Context(), len(c.Pack), func(context.Context) error {
@@ -199,7 +193,7 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 	}
 }
 
-func checkList(t *testing.T, s blob.Store, prefix string) {
+func checkList(t *testing.T, s Settled, prefix string) {
 	want := make([]blob.Object, 1100) // More than S3 puts on one page.
 	errs := make([]error, len(want))
 	var wg sync.WaitGroup
