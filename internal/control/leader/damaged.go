@@ -33,10 +33,8 @@ func (s State) DamagedActors() (named []DamagedActor, nameless int) {
 }
 
 // noRecord returns the error for a name that the index lacks.
-func (t *Term) noRecord(name string) error {
-	var named []DamagedActor
-	var nameless int
-	t.Read(func(s State) { named, nameless = s.DamagedActors() })
+func (s State) noRecord(name string) error {
+	named, nameless := s.DamagedActors()
 	for _, a := range named {
 		if a.Name == name {
 			return connect.NewError(connect.CodeFailedPrecondition, a)

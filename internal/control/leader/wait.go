@@ -88,11 +88,15 @@ func (t *Term) Lookup(ctx context.Context, name string) (v placement.View, err e
 	if err := t.informedBy(ctx, func() string { return t.sched.Lookup(name) }); err != nil {
 		return v, err
 	}
-	found := false
-	t.look(func(now time.Duration) { v, found = t.sched.View(now, t.sched.Lookup(name)) })
-	if !found {
+	t.Read(func(s State) { // At one instant, as a damaged head that is mended gets its record.
+		var found bool
+		if v, found = s.Named(name); !found {
+			err = s.noRecord(name)
+		}
+	})
+	if err != nil {
 		// A leader that has been replaced would not know of a new actor.
-		return v, cmp.Or(t.Sync(ctx), t.noRecord(name))
+		return v, cmp.Or(t.Sync(ctx), err)
 	}
 	return v, nil
 }

@@ -13,15 +13,13 @@ import (
 )
 
 // listDamaged returns those of the caller's actors of which only a damaged head tells.
-func (svc describeService) listDamaged(ctx context.Context) (actors []*v1.Actor) {
-	svc.term.Read(func(s leader.State) {
-		named, _ := s.DamagedActors()
-		for _, a := range named {
-			if !caller.IsTenant(ctx) || spec.Tenant(a.Name) == caller.Tenant(ctx) {
-				actors = append(actors, describeDamaged(a))
-			}
+func listDamaged(ctx context.Context, s leader.State) (actors []*v1.Actor) {
+	named, _ := s.DamagedActors()
+	for _, a := range named {
+		if !caller.IsTenant(ctx) || spec.Tenant(a.Name) == caller.Tenant(ctx) {
+			actors = append(actors, describeDamaged(a))
 		}
-	})
+	}
 	slices.SortFunc(actors, func(a, b *v1.Actor) int { return strings.Compare(a.Name, b.Name) })
 	return actors
 }

@@ -64,6 +64,7 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 	}
 	defer free()
 	var views []placement.View
+	var damaged []*v1.Actor
 	res := &v1.ListResponse{}
 	svc.term.Read(func(s leader.State) {
 		last, looked, text := "", 0, 0
@@ -77,11 +78,11 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 				views, text = append(views, v), text+textOf(v.Spec)
 			}
 		}
+		if len(req.Msg.Labels) == 0 {
+			damaged = listDamaged(ctx, s)
+		}
 	})
-	res.Actors = svc.describe(ctx, views...)
-	if res.NextPageToken == "" && len(req.Msg.Labels) == 0 {
-		res.Actors = append(res.Actors, svc.listDamaged(ctx)...)
-	}
+	res.Actors = append(svc.describe(ctx, views...), damaged...)
 	return connect.NewResponse(res), ctx.Err()
 }
 
