@@ -42,8 +42,8 @@ var members = []member{
 	{"c-large", "c", bench.Typical, workloads.Load{MemoryMiB: 192, FilesMiB: 96, RateMiB: 1, SleepMs: 10}, false},
 	{"c-durable", "c", bench.Typical, workloads.Load{MemoryMiB: 16, FilesMiB: 8, RateMiB: 0.1, SleepMs: 20}, true},
 	{"node", "node", bench.Typical, workloads.Load{MemoryMiB: 48, FilesMiB: 24, RateMiB: 0.25, SleepMs: 20}, false},
-	{"python", "python", bench.Typical, workloads.Load{MemoryMiB: 64, FilesMiB: 64, RateMiB: 0.5, SleepMs: 20}, false},
-	{"python-durable", "python", bench.Typical, workloads.Load{MemoryMiB: 24, FilesMiB: 8, RateMiB: 0.1, SleepMs: 40}, true},
+	{"python", "python", bench.Typical, workloads.Load{MemoryMiB: 64, FilesMiB: 64, RateMiB: 0.5, SleepMs: 50}, false},
+	{"python-durable", "python", bench.Typical, workloads.Load{MemoryMiB: 24, FilesMiB: 8, RateMiB: 0.1, SleepMs: 80}, true},
 	{"python-idle", "python", bench.Idle, workloads.Load{MemoryMiB: 32, FilesMiB: 16, SleepMs: 100}, false},
 }
 

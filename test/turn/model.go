@@ -21,7 +21,7 @@ import (
 )
 
 // tokenStep is the time between two tokens of a reply.
-const tokenStep = 50 * time.Millisecond
+const tokenStep = 100 * time.Millisecond
 
 // A model streams replies of random tokens to reader.py, and records its requests.
 type model struct {
