@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -137,10 +139,15 @@ func (t *turn) start(ctx context.Context, node string) error {
 
 // killWorker has a worker's host die, measures what its agents lose, and starts it again on its old disk.
 func (t *turn) killWorker(ctx context.Context, node string) error {
+	info, err := local.Describe(t.dir, node)
+	if err != nil {
+		return err
+	}
 	start := time.Now()
 	failovers, err := bench.Outlive(ctx, t.api, t.agents, node, func(ctx context.Context) error {
 		start = time.Now()
-		return local.Inject(ctx, t.dir, local.Fault{Action: local.Kill, Node: node}) // A command's start would delay the death.
+		// On a busy machine the kill can take seconds to cut the node's link, and its agents must not answer meanwhile.
+		return errors.Join(os.WriteFile(filepath.Join(info.Cgroup, "cgroup.freeze"), []byte("1"), 0), local.Inject(ctx, t.dir, local.Fault{Action: local.Kill, Node: node}))
 	})
 	return errors.Join(t.did(step{Kind: died, Node: node, Failovers: failovers, Err: textOf(err)}, start, nil), t.start(ctx, node))
 }
