@@ -138,8 +138,8 @@ func (t *turn) echo(ctx context.Context, a *bench.Agent) {
 	using, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start := time.Now()
-	err := a.Echo(t.gateways.recallable(using, cancel))
-	e := echo{since(start), textOf(err), errors.Is(err, bench.ErrWrongEcho)}
+	longest, err := a.Echo(t.gateways.recallable(using, cancel))
+	e := echo{since(start), longest, textOf(err), errors.Is(err, bench.ErrWrongEcho)}
 	t.note(func(r *record) { r.Agents[a.Name].Echoes = append(r.Agents[a.Name].Echoes, e) })
 }
 

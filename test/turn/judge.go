@@ -20,13 +20,14 @@ const (
 	ruleWork         = "only its host's death costs an agent work"
 	ruleConnections  = "only its host's death costs an agent a connection"
 	ruleAcknowledged = "no acknowledged checkpoint is lost"
+	ruleSaved        = "only its host's death fails a checkpoint"
 	ruleBytes        = "no stream has a wrong byte"
 	ruleState        = "each agent finds its state whole"
 	rulePresent      = "no agent is silent for a minute"
 	ruleGrowth       = "nothing grows with time"
 )
 
-var rules = []string{ruleFinished, ruleReplaced, ruleWork, ruleConnections, ruleAcknowledged, ruleBytes, ruleState, rulePresent, ruleGrowth}
+var rules = []string{ruleFinished, ruleReplaced, ruleWork, ruleConnections, ruleAcknowledged, ruleSaved, ruleBytes, ruleState, rulePresent, ruleGrowth}
 
 // findings has what breaks each rule.
 type findings map[string][]string
@@ -186,6 +187,9 @@ func (a agentJudge) probes() {
 
 func (a agentJudge) echoes() {
 	for _, e := range a.Echoes {
+		if e.Longest > promised {
+			a.add(rulePresent, e.End, "a user's connection has stalled for %v", e.Longest)
+		}
 		if e.Wrong {
 			a.add(ruleBytes, e.End, "%s", e.Err)
 		} else if e.Err != "" && !a.excused(instant(e.End)) {
@@ -199,6 +203,9 @@ func (a agentJudge) checkpoints() {
 	acknowledged := false
 	for _, c := range a.Checkpoints {
 		if c.Err != "" {
+			if !a.diedIn(c.span) {
+				a.add(ruleSaved, c.End, "%s", c.Err)
+			}
 			continue
 		}
 		acknowledged = true

@@ -101,7 +101,12 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		"an earlier generation runs": {func(_ *record, a *agentRecord) { a.Losses[0].Generation-- }, []string{ruleAcknowledged}},
 		"an earlier cut runs":        {func(_ *record, a *agentRecord) { a.Losses[0].Cut = at(deathAt - 20) }, []string{ruleAcknowledged}},
 		"saved turns are gone":       {func(_ *record, a *agentRecord) { a.Probes[deathAt/10].Turn -= 2 }, []string{ruleAcknowledged}},
-		"nothing is acknowledged":    {func(_ *record, a *agentRecord) { a.Checkpoints[0].Err = "refused" }, []string{ruleAcknowledged}},
+		"nothing is acknowledged": {func(_ *record, a *agentRecord) {
+			a.Checkpoints[0] = checkpoint{span: during(deathAt, deathAt+1), Err: "aborted"}
+		}, []string{ruleAcknowledged}},
+		"a drain fails a checkpoint": {func(_ *record, a *agentRecord) {
+			a.Checkpoints = append(a.Checkpoints, checkpoint{span: during(drainAt, drainAt+1), Err: "aborted"})
+		}, []string{ruleSaved}},
 
 		"a reply is wrong at a death": {func(_ *record, a *agentRecord) { a.Requests[deathAt/10].Wrong = "a line" }, []string{ruleBytes}},
 		"an echo is wrong at a death": {func(_ *record, a *agentRecord) { a.Echoes[0].Wrong = true }, []string{ruleBytes}},
@@ -110,6 +115,7 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 
 		"the reader ends":      {func(_ *record, a *agentRecord) { a.Requests = a.Requests[:200] }, []string{rulePresent}},
 		"the reader stalls":    {func(_ *record, a *agentRecord) { a.Requests[10].End = at(0) }, []string{rulePresent}},
+		"an echo stalls":       {func(_ *record, a *agentRecord) { a.Echoes[0].Longest = 2 * promised }, []string{rulePresent}},
 		"the answers pause":    {func(_ *record, a *agentRecord) { a.Probes = slices.Delete(a.Probes, 10, 20) }, []string{rulePresent}},
 		"the answers end":      {func(_ *record, a *agentRecord) { a.Probes = a.Probes[:200] }, []string{rulePresent}},
 		"memory leaks":         {func(r *record, _ *agentRecord) { leak(r) }, []string{ruleGrowth}},

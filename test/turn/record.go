@@ -75,8 +75,10 @@ type probe struct {
 // An echo is one connection through a gateway. Without an error, its client has closed it.
 type echo struct {
 	span
-	Err   string `json:",omitempty"`
-	Wrong bool   `json:",omitempty"`
+	// Longest is the longest wait for an answer.
+	Longest time.Duration
+	Err     string `json:",omitempty"`
+	Wrong   bool   `json:",omitempty"`
 }
 
 // A checkpoint is a request for one. Without an error, it was acknowledged.

@@ -15,12 +15,15 @@ import (
 func (a *Agent) Through(web *http.Client) { a.web = web }
 
 // Echo keeps one connection to a C agent in use, and closes it in good order once ctx has ended.
-func (a *Agent) Echo(ctx context.Context) error {
+// It returns the longest wait for an echo.
+func (a *Agent) Echo(ctx context.Context) (longest time.Duration, err error) {
 	conn, err := a.openEcho(context.WithoutCancel(ctx))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return new(echo).use(ctx, conn)
+	var e echo
+	err = e.use(ctx, conn)
+	return e.longest, err
 }
 
 // Outlive has kill end a worker after a prelude, and measures what each of the agents that it then has loses.
