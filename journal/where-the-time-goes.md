@@ -91,7 +91,7 @@ The mean worker used 3.3 cores, 1.7 of them Stet's, and its host withheld 0.4 mo
 | Typical and bursting agents that first ran after 12 to 23 s | 13 to 38 | **A slow rebuild.** On the own store the successor was mostly saturated. On S3 it mostly was not, and we did not find what it waited for |
 | All actors of four deaths on the own store | 2.5 to 4 s more | **The lease** was listed as ended after 3.9 to 5.5 s. A worker whose heartbeats are late renews through the store, for 5 s. We infer that this had happened |
 
-**Three leases ended falsely,** one on the own store and two on S3. Each time all eight cores were busy, and even the sampler stood still for over a second. That is [the open fault of rushes](bugs/rushes-without-a-gap.md). None was [a busy disk's](bugs/a-busy-disk-ended-leases.md).
+**Three leases ended falsely,** one on the own store and two on S3. Each time all eight cores were busy, and even the sampler stood still for over a second. That is [a fault of rushes, since fixed](bugs/rushes-without-a-gap.md). None was [a busy disk's](bugs/a-busy-disk-ended-leases.md).
 Over 400 pauses on the own store, and nearly 300 on S3, took more than 100 ms. The longest took 0.7 and 1.2 s.
 
 ### The drain
