@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/blob/erasure"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 	"github.com/stet-run/stet/internal/store/sigv4"
@@ -179,7 +180,7 @@ func TestABadDirectUploadIsRefusedAndDeleted(t *testing.T) {
 	forEachLayout(t, func(n *testNode) { n.cfg.AccessKey, n.cfg.SecretKey = key.Access, key.Secret }, func(c *codedCluster, code erasure.Code, waitStored func(int)) {
 		ctx, data := c.t.Context(), content(1, packSize)
 		must(snapshot.NewRepo(c.client).Heads.Create(ctx, "a", spec.Actor{Name: "a"}, heads.Owner{Node: "owner", Lease: "1"}))
-		c.put(0, heads.ConfinedKey, nil)
+		must(blobtest.Settled{Store: c.client}.Put(ctx, heads.ConfinedKey, nil, blob.Condition{}))
 		refuse := func(what, words string, u *manualUpload) {
 			c.t.Helper()
 			c.expectRefusal(what, words, func() error { return u.finish(0) })
