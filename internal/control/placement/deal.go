@@ -14,6 +14,9 @@ import (
 const (
 	// An actor may share its follower with a sibling until it has been busy for burstTime. A burst is over before another would have caught up.
 	burstTime = 30 * time.Second
+	// Once it has been dealt a follower, it leaves that for a better one only after steadyTime with a reason to. A change costs a whole copy,
+	// and a death before that is there loses tens of seconds. Each death and return gives many actors a reason for a moment.
+	steadyTime = 5 * time.Minute
 	// A hot sibling, or a worker's own saturation, slows a takeover as much as hotRivals other busy siblings.
 	hotRivals = 3
 	// One round makes so many searches by hash for actors that are not hot. One for a better follower counts as betterSearch, as it may cost a copy.
@@ -26,7 +29,7 @@ const (
 // noteBusy returns its argument.
 func (f *failover) noteBusy(now time.Duration, busy bool) bool {
 	if !busy {
-		f.settlesAt = 0
+		f.settlesAt, f.leavesAt = 0, 0
 	} else if f.settlesAt == 0 {
 		f.settlesAt = now + burstTime
 	}
@@ -107,11 +110,10 @@ func (d *dealer) name(a *actor) bool {
 		d.search(a, &f, nil) // That finds the one which has its copy, if any has.
 	}
 	if f.named != nil {
-		if excess := d.excess(a, f.named); excess(f.named) > 0 {
-			d.search(a, &f, excess)
-		}
+		d.improve(a, &f, a.failover.dealt && f.named == was)
 	}
 	d.count(f.named, a, 1)
+	a.failover.dealt = a.failover.dealt || d.fo.s.now >= a.failover.settlesAt || was != nil && f.named != was
 	if f.named == was {
 		return false
 	}
@@ -121,6 +123,23 @@ func (d *dealer) name(a *actor) bool {
 	a.Follower = f.named.Name
 	d.fo.s.save(a)
 	return true
+}
+
+// improve names a better worker than the named one, if that has any fault. An actor that is attached to it first waits for steadyTime.
+func (d *dealer) improve(a *actor, f *followed, attached bool) {
+	present, now, leavesAt := f.named, d.fo.s.now, a.failover.leavesAt
+	switch excess := d.excess(a, present); {
+	case excess(present) == 0:
+		leavesAt = 0
+	case !attached, leavesAt != 0 && now >= leavesAt:
+		d.search(a, f, excess)
+		leavesAt = 0
+	case leavesAt == 0:
+		if d.search(a, f, excess); f.named != present {
+			f.named, leavesAt = present, now+steadyTime
+		}
+	}
+	a.failover.leavesAt = leavesAt
 }
 
 // objection returns the weightiest reason for which a worker is no longer a hot actor's follower.

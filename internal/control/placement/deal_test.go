@@ -166,9 +166,57 @@ func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
 	if ids := f.round(time.Second)["w1"].IDs; len(ids) > 0 {
 		t.Errorf("it follows %d actors", len(ids))
 	}
-	if f.round(doubt); len(f.round(time.Second)["w1"].IDs) < 5 {
+	if f.round(doubt); len(f.lasting()["w1"].IDs) < 5 {
 		t.Error("it gets no share back")
 	}
+}
+
+func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
+	f := newFollowFleet(18, Config{NearFollowers: true})
+	var all []*actor
+	for i := range 72 {
+		a := f.runOn(fmt.Sprint("w", i%18))
+		all, a.hot, a.busy = append(all, a), i < 9, true
+	}
+	f.round(time.Second)
+	f.round(burstTime)
+	needless := func(after time.Duration) (changes int) {
+		was := map[*actor]*node{}
+		for _, a := range all {
+			was[a] = f.nodes[a.Follower]
+		}
+		f.round(after)
+		for a, n := range was {
+			if n.mayFollow() && n.Name != a.Follower {
+				changes++
+			}
+		}
+		return changes
+	}
+	for _, n := range f.nodeList[:10] {
+		n.Cordoned = true
+		changes := needless(5 * time.Second)
+		n.Cordoned, n.usualCPU = false, 1 // It is saturated for a while.
+		changes += needless(10 * time.Second)
+		n.usualCPU = 0
+		if changes += needless(10 * time.Second); changes > 0 {
+			t.Fatalf("%d actors left a working follower as %s went and came", changes, n.Name)
+		}
+	}
+	for range 4 {
+		f.round(steadyTime)
+	}
+	for owner, list := range f.round(0) {
+		if most := mostFollowed(list); most > 1 {
+			t.Errorf("in the end one worker follows %d actors of %s", most, owner)
+		}
+	}
+}
+
+// lasting returns what the workers are told once the present state has lasted for long enough to replace any follower.
+func (f slotFleet) lasting() map[string]*FollowList {
+	f.round(time.Second)
+	return f.round(steadyTime)
 }
 
 // mostFollowed returns the most actors of an owner that one worker follows.
@@ -235,7 +283,7 @@ func TestABusyActorLeavesASaturatedFollowerForTheLeastLoaded(t *testing.T) {
 		want   string
 	}{{8, 0, 1 << 40, "w3"}, {9, 5, 1 << 40, "w9"}, {9, 0, 1 << 39, "w6"}} {
 		a.Follower, f.nodes["w3"].usualCPU, f.nodes["w6"].usualCPU, f.nodes["w9"].DiskFree = "w3", step.w3, step.w6, step.w9Free
-		if got := f.round(burstTime)["w0"].Followers[a.ID]; got != step.want {
+		if got := f.lasting()["w0"].Followers[a.ID]; got != step.want {
 			t.Errorf("with %+v, it is followed by %s", step, got)
 		}
 	}
@@ -319,7 +367,7 @@ func TestABusyActorLeavesAFollowerThatCouldNotRunIt(t *testing.T) {
 			setRoom(f.nodes["w1"], step.w1)
 			setRoom(f.nodes["w2"], step.w2)
 			a.at.silent = step.silent
-			if got := f.round(burstTime)["w0"].Followers[a.ID]; got != step.want {
+			if got := f.lasting()["w0"].Followers[a.ID]; got != step.want {
 				t.Errorf("with %s of %+v, it is followed by %s", lack, step, got)
 			}
 		}

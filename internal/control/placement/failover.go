@@ -45,6 +45,9 @@ type failover struct {
 	slow     slowFollowers
 	// settlesAt is 0 unless the actor is busy. From then on it may be dealt another follower.
 	settlesAt time.Duration
+	// dealt says that its follower is no longer one of chance. Unless leavesAt is 0, a better one has been found, and may replace that from then on.
+	dealt    bool
+	leavesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.
 	standby *standby
 	// bequeathed, unless it is nil, is the Prepare of the last copy that was left to a Start, which may never arrive.
