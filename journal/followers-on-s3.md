@@ -62,6 +62,37 @@ In the next run on `--as-s3`, the most that one of five successors took was 2 to
 **Replacing a slow follower did harm there.** A hot actor's deliveries took 3 to 7 s, so its follower counted as slow. The next needed 10 to 15 s for its first cut, and so was slow too. Cuts were up to 25 s old.
 A follower now has time for the actor's files as well, and stays while its cut is younger than a new one's would be.
 
+### Keeping a follower
+
+Hot actors' cuts were still up to 56 s old, and some rebuilds took 12 to 23 s on idle successors. We ran a third of [that fleet](where-the-time-goes.md) with every step logged and goroutines dumped each second: 52 agents on six workers, one dying every 25 s.
+
+**Each death and each return dealt the followers of all busy actors anew,** often there and back within seconds. In 130 s, 24 busy actors changed followers 95 times on the own store and 195 on `--as-s3`, against 2 and 5 in a calm minute. About one change in eight was for a dead follower.
+A change cancels the delivery under way, and the next carries 1 to 2 GB. The slow rebuilds were reading from the store. On S3 a typical one took 0.2 to 1.0 s on a follower of over 25 s, 0.8 to 8.4 s on a newer one, and 2.6 to 20 s elsewhere.
+
+| Option | Outcome |
+|---|---|
+| No change within a minute of any death or return | Not built. A fleet of 2,000 has no such minute |
+| One change for each actor in five minutes | Not built. All would spend theirs at the first death, when the next is likeliest |
+| Feed the old follower until the new one has caught up | Not built. It sends each cut twice, from an owner that is already short of processors |
+| **Once it has been dealt a follower, an actor leaves that only after five minutes with a reason** | Kept. One that is dead, slow or of another version still goes at once |
+
+Both rules then ran once on each store, in turn on the same machines, with four deaths:
+
+| | Own store: before | After | `--as-s3`: before | After |
+|---|---|---|---|---|
+| Changes of busy actors' followers, forced ones included | 64 | 37 | 78 | 28 |
+| Hot and bursting actors' deliveries that were not taken | 14 of 44 | 13 of 55 | 10 of 53 | 8 of 59 |
+| Their oldest cut that another replaced, s | 81 | 33 | 26 | 32 |
+| Lost: median, 90%, worst, s | 3.2, 8.7, 53 | 3.9, 18, 75 | 6.9, 20, 84 | 6.6, 17, 37 |
+
+**So the changes halved, but these runs show no gain in seconds.** On S3 only two deaths of each run had been measured when we ended it. An earlier run of the new rule, on other machines whose hosts withheld up to half of their cores, lost up to 153 s.
+We had taken the churn for the main cause, and it was only the largest of several. The rest of the tail was this:
+
+- **The same actor meets a second death** 25 s after its first. Its upload, its load and its first cut on a busy successor can take that long.
+- **Actors pile up,** as nothing moves them to workers that return empty. The last of six had 20 to 24 actors in place of 9, and 0.5 to 7 GB of memory available. The kernel then evicted their files' cache, and block servers took two cores.
+- **On such a worker every step is slow.** A capture of 0.6 s took 3 to 9, and a spool of 0.9 s up to 13.
+- **After failed stops a cut waits 10 s,** to keep their pauses to 1% of the actor's time.
+
 ## The bill
 
 `BenchmarkTheBillOfS3` runs a few C agents of one pace with `--as-s3`, waits 5 minutes and counts for 6. Each figure is for one agent and minute, from one run on a loaded machine. The new release is 9317da58, and 0fde7816 for the hot agent.
