@@ -14,6 +14,7 @@ import (
 var (
 	deathCount = pflag.Int("deaths", 1, "deaths: how many of the workers die")
 	drainCount = pflag.Int("drained", 0, "deaths: how many of the workers are drained at once after that")
+	refill     = pflag.Duration("refill", 0, "deaths: how long after its death a worker is given its agents back (default: never)")
 	bursting   = pflag.Int("bursting", 0, "deaths: bursting agents of 1 GiB, besides --actors")
 	hotFiles   = pflag.Int("hot-files", 5120, "deaths: `MiB` of files for each hot agent")
 )
@@ -35,7 +36,7 @@ func deaths(ctx context.Context, f bench.Fleet, first string, workers []string) 
 	defer out.Close()
 	schedule := make([]bench.Death, *deathCount)
 	for i := range schedule {
-		schedule[i] = bench.Death{Worker: workers[i], At: time.Unix(at, 0).Add(time.Duration(i) * *period)}
+		schedule[i] = bench.Death{Worker: workers[i], At: time.Unix(at, 0).Add(time.Duration(i) * *period), Refill: *refill}
 	}
 	return f.Deaths(ctx, group.WithBursts(*bursting, 1024), workers, schedule, workers[:*drainCount], out)
 }

@@ -9,9 +9,10 @@
 # machine's devices, such as eth0 and vda. Then gather every machine's RESULTS in one directory, for "fleet account".
 #
 # A worker dies by dropping all that it sends on Stet's ports. It returns 20 s later, when its actors have gone.
+# With REFILL, they are moved back so many seconds after the death, as new actors would fill it in a real fleet.
 # After the last death, some workers are drained. The other machines may be stopped once the controller's script has ended.
 set -euo pipefail
-: "${ACTORS:=144}" "${BURSTING:=8}" "${HOT_FILES:=5120}" "${DEATHS:=18}" "${PERIOD:=25}" "${DRAINED:=3}" "${WARM_UP:=130}" "${AS_S3:=false}"
+: "${ACTORS:=144}" "${BURSTING:=8}" "${HOT_FILES:=5120}" "${DEATHS:=18}" "${PERIOD:=25}" "${REFILL:=0}" "${DRAINED:=3}" "${WARM_UP:=130}" "${AS_S3:=false}"
 verb=$1 dir=$(realpath "$2")
 unset STET_CONFIG STET_API_KEY STET_API_URL STET_CA
 export STET_DIR=$dir/cluster
@@ -71,7 +72,7 @@ controller)
     sleep 1
   done
   SSL_CERT_FILE=$STET_DIR/ca.pem "$dir/fleet" --admin "$STET_DIR/admin.yaml" --languages c,node,python --actors "$ACTORS" --bursting "$BURSTING" --files 200 --hot-files "$HOT_FILES" \
-    --deaths "$DEATHS" --drained "$DRAINED" --period "${PERIOD}s" --record "$results/failovers" deaths "$first" "${workers[@]}" >"$results/figures" 2>"$results/fleet.out"
+    --deaths "$DEATHS" --drained "$DRAINED" --period "${PERIOD}s" --refill "${REFILL}s" --record "$results/failovers" deaths "$first" "${workers[@]}" >"$results/figures" 2>"$results/fleet.out"
   ;;
 esac
 [[ $role == controller ]] || sleep_until "$end"

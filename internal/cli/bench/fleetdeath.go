@@ -17,9 +17,11 @@ import (
 type Death struct {
 	Worker string
 	At     time.Time
+	// Refill, unless it is 0, is how long after that the worker is back, and gets its agents again once they have been measured.
+	Refill time.Duration
 }
 
-// Deaths deals a group out to the workers, and measures the deaths. The dead workers' agents stay where they scatter to.
+// Deaths deals a group out to the workers, and measures the deaths.
 // Each [Failover] is written to record. Last, it drains some workers at once and measures the blackouts. The agents are left running.
 func (f Fleet) Deaths(ctx context.Context, g Group, workers []string, deaths []Death, drained []string, record io.Writer) ([]Figure, error) {
 	t := &trial{Bench: &Bench{Client: f.Client, Record: record}, tally: new(tally), startsAtOnce: 4 * len(workers)}
@@ -92,8 +94,15 @@ func (t *trial) outlive(ctx context.Context, d Death) error {
 		return err
 	}
 	slog.Info("host death", "worker", d.Worker, "agents", len(doomed.agents))
-	if err := doomed.measureDeath(ctx, d.At, nil); err != nil {
-		return fmt.Errorf("death of %s: %w", d.Worker, err)
+	if err = doomed.measureDeath(ctx, d.At, nil); err != nil {
+		err = fmt.Errorf("death of %s: %w", d.Worker, err)
 	}
-	return nil
+	if d.Refill > 0 && timers.Sleep(ctx, time.Until(d.At.Add(d.Refill))) == nil {
+		for _, a := range doomed.agents {
+			if _, err := t.Client.Move(ctx, a.Name, d.Worker); err != nil { // A later death may have met the move.
+				slog.Warn("an agent stays away", "agent", a.Name, "error", err)
+			}
+		}
+	}
+	return err
 }
