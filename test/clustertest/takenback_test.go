@@ -234,6 +234,12 @@ func TestARecoverySharesNoStateFromBeforeTheSharing(t *testing.T) {
 	c.announceRecovery()
 	c.eventually("it is shown as private", func() bool { return !c.inspect("a").Shared })
 	refused(t, copyIt(), connect.CodeNotFound, "no shared actor")
+	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Key == "heads/"+id { // Even a slow call is not told of the recovery's loss, which came before it.
+			time.Sleep(200 * time.Millisecond)
+		}
+		return apply()
+	})
 	must(c.Update(c.ctx, &v1.UpdateRequest{Name: "a", Shared: new(true)}))(t)
 	check(t, copyIt())
 }

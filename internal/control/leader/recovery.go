@@ -84,6 +84,9 @@ func (hs *Heads) mendSpec(ctx context.Context, id string) (heads.Head, error) {
 		go hs.applyLimits(id) // A swap that has failed may have landed.
 	}
 	hs.t.Update(func(tx Tx) {
+		if err == nil && h.State == heads.Suspended { // No instance will date the recovery's loss.
+			tx.NoteRest(id, h.Epoch)
+		}
 		if v, _ := tx.Actor(id); err == nil && v.Spec.Shared && !h.Spec.Shared {
 			slog.Warn("a recovery has taken back the sharing of an actor", "name", v.Spec.Name)
 			v.Spec.Shared = false

@@ -203,9 +203,9 @@ func (tx Tx) Respec(id string, changed spec.Actor) { tx.t.sched.Respec(id, chang
 // Withhold counts more bytes, or fewer, against the quota of an actor's tenant. That lasts for the term.
 func (tx Tx) Withhold(id string, bytes int64) { tx.t.sched.Withhold(id, bytes) }
 
-// NoteRest records, of an actor that has been suspended since before this term, that the epochs before this one are over.
+// NoteRest records, of an actor that is suspended, that the epochs before this one are over.
 func (tx Tx) NoteRest(id string, epoch uint64) {
-	if v, _ := tx.Actor(id); v.Phase == placement.Suspended && v.Epoch == 0 {
+	if v, _ := tx.Actor(id); v.Phase == placement.Suspended {
 		tx.t.epochs.settle(id, epoch)
 	}
 }
