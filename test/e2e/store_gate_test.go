@@ -29,8 +29,8 @@ const (
 	passAll passage = iota
 	// holdPacks keeps uploads waiting. A swap of a head still lands, unless it needs one of those.
 	holdPacks
-	// holdHeads lets one swap through, and then keeps the calls for heads waiting too. A worker that has claimed
-	// a head takes that for an outage, so the deadline of its adoption never passes.
+	// holdHeads is holdPacks, and from the first upload on keeps the reads of heads waiting too. A follower has claimed
+	// the head by then, and takes that for an outage, so the deadline of its adoption never passes.
 	holdHeads
 	// refusePacks fails uploads.
 	refusePacks
@@ -39,7 +39,7 @@ const (
 // A storeGate stands between one worker and the store.
 type storeGate struct {
 	passage atomic.Int32
-	swapped atomic.Bool
+	claimed atomic.Bool
 	store   http.Handler
 }
 
@@ -83,13 +83,12 @@ func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ofHead := strings.Contains(r.URL.Path, "/heads/")
 	for {
 		switch p := passage(g.passage.Load()); {
+		case p == holdHeads && uploads:
+			g.claimed.Store(true)
 		case p == refusePacks && uploads:
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 			return
-		case p == passAll, !uploads && (p != holdHeads || !ofHead || !g.swapped.Load()):
-			if p == holdHeads && ofHead && r.Method == http.MethodPut {
-				g.swapped.Store(true)
-			}
+		case p == passAll, !uploads && (p != holdHeads || !ofHead || !g.claimed.Load()):
 			g.store.ServeHTTP(w, r)
 			return
 		}
