@@ -81,6 +81,7 @@ type unheardActor struct {
 	t    *testing.T
 	c    *localtest.Cluster
 	gate *storeGate
+	id   string
 	// stream is the far end of a connection on which the program only reads.
 	stream net.Conn
 	before localtest.Actor
@@ -96,6 +97,9 @@ func runUnheard(t *testing.T, up, run string, last func(a *unheardActor, pooled 
 	a.listen(t, c.World.Outside)
 	l := networktest.Listen(t, c.World.Outside, ":8000")
 	c.Run("run", "--name=a", "--node=worker-1", "--port=7000", run, "--", "python3", "-uc", unheardProgram)
+	var made struct{ ID string }
+	c.JSON(&made, "inspect", "a")
+	a.id = made.ID
 	far := acceptAll(t, l, 3)
 	a.stream = far[0]
 	go a.noteLines("talk", far[1])
@@ -143,14 +147,9 @@ func (a *unheardActor) await(all ...string) {
 	})
 }
 
-// dir returns the directory of the actor's instance on a worker, or "".
+// dir returns the directory of the actor's instance on a worker. Trials and readers of its files have others beside that.
 func (a *unheardActor) dir(worker string) string {
-	dirs, _ := filepath.Glob(a.c.Node(worker).Disk + "/actors/*/run")
-	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return strings.Contains(dir, "/trial-") })
-	if len(dirs) != 1 {
-		return ""
-	}
-	return filepath.Dir(dirs[0])
+	return filepath.Join(a.c.Node(worker).Disk, "actors", a.id)
 }
 
 // cue gives the present instance those cues that it lacks.
