@@ -106,6 +106,10 @@ Leads, in order:
 3. A new leader loads the whole index, with the feed's backlog in one of its eight ranges. The leases then end 6 to 7 s later still.
 4. Use a store twice as large. A cloud's S3 would neither saturate nor lose a third of its nodes.
 
+### The leader's memory
+
+What fills the leader's memory once the store is slow? One machine starves the leader first. A third of the fleet, on a third of the cores, is the smallest that should stall in the same way.
+
 ### A host's own limits
 
 These are from reading, with no worker of 225 real actors.
