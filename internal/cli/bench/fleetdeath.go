@@ -98,7 +98,7 @@ func (t *trial) outlive(ctx context.Context, d Death) error {
 		err = fmt.Errorf("death of %s: %w", d.Worker, err)
 	}
 	if d.Refill > 0 && timers.Sleep(ctx, time.Until(d.At.Add(d.Refill))) == nil {
-		for _, a := range doomed.agents {
+		for _, a := range slices.Backward(doomed.agents) { // The hot ones come first, and can take minutes.
 			if _, err := t.Client.Move(ctx, a.Name, d.Worker); err != nil { // A later death may have met the move.
 				slog.Warn("an agent stays away", "agent", a.Name, "error", err)
 			}
