@@ -301,3 +301,27 @@ func TestANewLeaderTakesTheLaterOfTwoFollowersCuts(t *testing.T) {
 		}
 	}
 }
+
+// The first follower has reported only its first cut, as a report changes with epochs alone. The second's report under its new lease has a later one.
+func TestAFormerFollowerThatReturnsPassesForNoLaterHolder(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		for seed := range *seeds / 10 {
+			s, owner, first := streaming(seed)
+			second := s.Workers[slices.IndexFunc(s.Workers, func(w *Worker) bool { return w != owner && w != first })]
+			s.Run(time.Second)
+			owner.Stream("a0", second)
+			s.Run(2 * time.Second)
+			if second.Pause(10 * time.Second); newLeader {
+				s.Elect(0)
+			}
+			s.Run(5 * time.Second)
+			owner.Stream("a0", first)
+			s.Run(20 * time.Second)
+			newest := first.run.cuts["a0"]
+			owner.Kill()
+			if s.Run(time.Minute); s.heads["a0"].manifest.Key != newest.Manifest.Key || len(s.Violations) > 0 {
+				t.Errorf("seed %d, new leader %v: the cut that %s had is lost, and %d older ones are adopted: %v", seed, newLeader, first.Name, s.Adoptions, s.Violations)
+			}
+		}
+	}
+}

@@ -40,6 +40,8 @@ type failover struct {
 	newEpoch  uint64
 	// rival is the latest of the cuts that first reports have had, while the record's CutHolder has not reported its own.
 	rival heldCut
+	// renamed says that an owner has named another holder in this term. That one may have told its sequence before it became the holder again.
+	renamed bool
 	// ownerDue is until when the owner may yet name newHolder. It is 0 once it has.
 	ownerDue time.Duration
 	slow     slowFollowers

@@ -45,7 +45,7 @@ func (fo *failovers) noteCutHolder(a *actor, address string) {
 		if n = fo.workerAt(address); n == nil {
 			return
 		}
-		if a.CutHolder = n.Name; a.Phase != "" {
+		if a.CutHolder, a.failover.renamed = n.Name, true; a.Phase != "" {
 			fo.s.save(a)
 		}
 		if a.failover.newHolder != n {
@@ -158,6 +158,7 @@ func (fo *failovers) compareFirst(a *actor, cut heldCut) heldCut {
 	f, named := &a.failover, fo.s.nodes[a.CutHolder]
 	known := heldBy(cmp.Or(f.newHolder, named), a)
 	switch {
+	case f.renamed:
 	case a.CutHolder == "" && !cut.precedes(known), known.precedes(cut):
 		return cut
 	case f.newHolder != nil:
