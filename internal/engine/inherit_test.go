@@ -1,6 +1,9 @@
 package engine_test
 
 import (
+	"context"
+	"errors"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,6 +17,8 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 var waitsForFork = regexp.MustCompile(`\[IO wait.*\n(.+\n)*.*fds\.WatchForks`)
@@ -34,10 +39,47 @@ func TestARestoreWaitsForForksAfterItHasClosedTheActorsFiles(t *testing.T) {
 	a.Start("sh", "-c", "exec 3>"+file+"; rm "+file+"; echo running; read -r line").Expect("running\n")
 	a.Cut()
 	a.Reboot()
+	restoreBesideAFork(t, a, func(fork func()) page.Source { return forkingSource{a.Store, fork} }, func() {
+		for _, target := range openFiles() {
+			if strings.Contains(target, file) {
+				t.Error("the restore still has the file open as it waits")
+			}
+		}
+	})
+}
+
+// Such a child keeps a copy of a host file open for writing, and so from being leased. It is not parallel either.
+func TestARestoreWaitsForForksBeforeItUsesTheFilesThatItHasWritten(t *testing.T) {
+	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
+	must(t, err)
+	defer os.RemoveAll(dir)
+	const content = "saved"
+	must(t, errors.Join(os.Chmod(dir, 0o755), os.WriteFile(dir+"/file", []byte(content), 0o644)))
+	a := enginetest.New(t)
+	a.Start("sh", "-c", "exec 3<"+dir+"/file; echo running; read -r line").Expect("running\n")
+	a.Cut()
+	must(t, os.Remove(dir+"/file"))
+	var fork func()
+	a.HostFiles, err = fileref.OpenCache(t.TempDir(), func(_ context.Context, _ fileref.HostFile, w io.Writer) error {
+		fork()
+		_, err := io.WriteString(w, content)
+		return err
+	})
+	must(t, err)
+	a.Reboot()
+	restoreBesideAFork(t, a, func(f func()) page.Source { fork = f; return a.Store }, func() {
+		if pids, _ := tracee.Walk(a.Sandbox.Pid()); len(pids) > 1 {
+			t.Error("the restore has made its processes before it waits")
+		}
+	})
+}
+
+// restoreBesideAFork gives source a function that stands in for a fork, and calls waiting while the restore waits for that child.
+func restoreBesideAFork(t *testing.T, a *enginetest.Actor, source func(fork func()) page.Source, waiting func()) {
 	earlier, executed := slices.Collect(maps.Values(openFiles())), make(chan struct{})
 	execute := sync.OnceFunc(func() { close(executed) })
 	defer execute()
-	fork := sync.OnceFunc(func() {
+	src := source(sync.OnceFunc(func() {
 		for link, target := range openFiles() {
 			if !strings.HasPrefix(target, "pipe:") || slices.Contains(earlier, target) {
 				continue
@@ -46,21 +88,15 @@ func TestARestoreWaitsForForksAfterItHasClosedTheActorsFiles(t *testing.T) {
 				go func() { <-executed; f.Close() }()
 			}
 		}
-	})
+	}))
 	restored := make(chan error, 1)
-	go func() {
-		restored <- a.Tree.Restore(t.Context(), slices.Clone(a.Last.State), forkingSource{a.Store, fork})
-	}()
+	go func() { restored <- a.Tree.Restore(t.Context(), slices.Clone(a.Last.State), src) }()
 	for stacks := make([]byte, 4<<20); !waitsForFork.Match(stacks[:runtime.Stack(stacks, true)]); time.Sleep(10 * time.Millisecond) {
 		if len(restored) > 0 {
 			t.Fatalf("the restore has ended with %v before the child has executed", <-restored)
 		}
 	}
-	for _, target := range openFiles() {
-		if strings.Contains(target, file) {
-			t.Error("the restore still has the file open as it waits")
-		}
-	}
+	waiting()
 	execute()
 	must(t, <-restored)
 }

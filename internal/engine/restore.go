@@ -122,8 +122,13 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	if err := nested.ifMounts((*mounts.Restorer).MakeLinkable); err != nil {
 		return fmt.Errorf("sandboxes: %w", err)
 	}
-	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects, s.Descriptors.Locked(), append(s.Descriptors.Uses(), s.Tasks.Uses()...))
+	// The opener writes copies of files. A child that still has one open for writing would keep it from being leased or executed.
+	awaitWriters, err := fds.WatchForks(ctx)
 	if err != nil {
+		return err
+	}
+	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects, s.Descriptors.Locked(), append(s.Descriptors.Uses(), s.Tasks.Uses()...))
+	if awaitWriters(); err != nil {
 		return fmt.Errorf("files: %w", err)
 	}
 	defer func() { err = errors.Join(err, opener.Close()) }()
