@@ -69,7 +69,7 @@ Actors committed each minute, and 40% were busy. They reported cuts as real ones
 | 360,000, with the changes below | The store's commits took seconds, and creation stalled. Six minutes later **the leader was killed for using 32 GB**. We had restarted the other two controllers meanwhile. A new leader had all workers again within two minutes |
 | Then a zone without the leader was lost, in a drain | Five store nodes were still catching up. After 90 s, about 4,000 of some 48,000 busy actors ran, and the drain had not ended |
 
-We lost both leaders' logs of the second run, and no heap profile came back. So **neither the 32 GB nor the stalled failover is explained.** No heads were read back in either run.
+We lost both leaders' logs of the second run, and no heap profile came back. So the stalled failover is not explained, and the 32 GB [only by inference](#the-leaders-memory). No heads were read back in either run.
 
 | What did not hold | Change | Its share of the leader's lock, before and after |
 |---|---|---|
@@ -101,7 +101,7 @@ The leader's heap was 1 GB. Only 2,772 heads were read back in our time limit, a
 
 Leads, in order:
 
-1. Repeat the larger run with the leader's heap profiled. We guess that calls pile up while they wait for a slow store or for etcd.
+1. Bound [the renewals that wait for the lock](#the-leaders-memory), and repeat the larger run.
 2. In the loss at 360,000, a fifth of the leader's time went to handshakes with the store, and a tenth to the drain, which reads the head of every actor that has changed. It widens to 1,024 reads when the store is slow.
 3. A new leader loads the whole index, with the feed's backlog in one of its eight ranges. The leases then end 6 to 7 s later still.
 4. Use a store twice as large. A cloud's S3 would neither saturate nor lose a third of its nodes.
@@ -109,6 +109,14 @@ Leads, in order:
 ### The leader's memory
 
 What fills the leader's memory once the store is slow? One machine starves the leader first. A third of the fleet, on a third of the cores, is the smallest that should stall in the same way.
+
+At 6c03bdd6, 670 emulated workers with about 55,000 actors saturated a leader of three cores. We then delayed the store's packets by 0.4 to 0.8 s for two minutes, and by a quarter of that for two more. Each controller was profiled whenever it had grown by a third.
+
+**The 32 GB did not recur: the most was 2.2 GB.** But the leader changed four times, and one new leader tripled its memory in 25 s. Its heap was then 1.1 GB, of which the actors' records took a tenth.
+**Over a third was renewals that waited for the scheduler's lock,** with their whole reports both as messages and decoded. Up to 5,600 goroutines waited there, eight for each worker. That wait ignores its caller's deadline, and nothing bounds the queue, while each worker sends again.
+
+We infer that this queue filled the larger leader, which had three times the workers and reports nearly three times as long. We have not shown that, and changed nothing.
+The fix to try is one waiting renewal for each worker, which a later one replaces, with its report decoded only when it has the lock.
 
 ### A host's own limits
 
