@@ -49,6 +49,7 @@ require (
 	al.essio.dev/pkg/shellescape v1.6.1
 	github.com/aws/aws-sdk-go-v2/config v1.34.3
 	github.com/google/go-containerregistry v0.22.1
+	github.com/google/pprof v0.0.0-20250820193118-f64d9cf942d6
 	github.com/klauspost/reedsolomon v1.15.0
 	github.com/moby/buildkit v0.28.1
 	github.com/moby/go-archive v0.3.3

@@ -211,6 +211,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Figures of the second release](second-release-figures.md)
 - [Figures of version 5](version-5-figures.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [One long turn, while every node is replaced](long-turn.md)
 - [Version 7 against version 6](against-version-6.md)
 - [What testers found in version 6](testers-of-version-6.md)
 - [Loosened tests, and cases that no longer run](loosened-tests.md)

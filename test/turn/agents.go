@@ -111,7 +111,7 @@ func (t *turn) watch(ctx context.Context, watchers *sync.WaitGroup) {
 		}
 	}
 	every(time.Second, func() { _ = t.list(ctx) }) // The next listing has the same losses.
-	every(5*time.Second, t.sampleElders)
+	every(5*time.Second, func() { t.sampleElders(ctx) })
 }
 
 func (t *turn) probe(ctx context.Context, a *bench.Agent) probe {

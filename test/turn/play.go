@@ -11,12 +11,15 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// The egress nodes are apart from the lists, as one takes minutes to stop. They are replaced beside the others.
-const youngEgress, elderEgress, elderWorker = "egress-1", "egress-2", "worker-4"
+const (
+	elderWorker, elderStore, elderController, elderGateway = "worker-4", "store-3", "controller-3", "gateway-2"
+	// The egress nodes are apart from the lists, as one takes minutes to stop. They are replaced beside the others.
+	youngEgress, elderEgress = "egress-1", "egress-2"
+)
 
 var (
 	young  = []string{"worker-1", "worker-2", "worker-3", "store-1", "store-2", "controller-1", "controller-2", "gateway-1"}
-	elders = []string{elderWorker, "store-3", "controller-3", "gateway-2"}
+	elders = []string{elderWorker, elderStore, elderController, elderGateway}
 )
 
 // play replaces the young nodes round after round with deaths in between, and then the elders. It returns when the turn is over.

@@ -49,7 +49,7 @@ func (o options) stopTimeout() time.Duration { return o.length / 8 }
 func run(ctx context.Context, o options) (_ *record, err error) {
 	t := &turn{
 		options: o, dir: filepath.Join(o.out, "cluster"), random: rand.New(rand.NewPCG(o.seed, 0)),
-		rec: &record{Nodes: map[string]string{}, Agents: map[string]*agentRecord{}, Series: map[string]*series{}},
+		rec: &record{Nodes: map[string]string{}, Agents: map[string]*agentRecord{}, Series: map[string]*series{storeHeap: {Noise: storeHeapNoise}}},
 	}
 	if t.cluster, err = chaos.Start(ctx, o.stet, t.dir, chaos.Plan{AsS3: o.asS3, Flags: upFlags}); err != nil {
 		return nil, err
