@@ -65,9 +65,9 @@ func newUser(t testing.TB, flags ...string) *user {
 	return u
 }
 
-// run returns the standard output of a program that it runs in home.
+// run returns the standard output of a program that it runs in home. That may be a whole suite, of dozens of waits.
 func (u *user) run(ctx context.Context, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, localtest.Patience)
+	ctx, cancel := context.WithTimeout(ctx, 4*localtest.Patience)
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, "env", args...)

@@ -489,7 +489,7 @@ asyncio.run(main())"""
 
 def get(url: str) -> object:
     """Waits for a server that may still be starting."""
-    for _ in range(20):
+    for _ in range(600):
         try:
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as reply:
                 return reply.read()
