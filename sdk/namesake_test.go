@@ -133,7 +133,9 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	var calls sync.WaitGroup
 	t.Cleanup(calls.Wait)
 	// A client rightly gives up after 30 s without an answer, and a slow machine can take that long to replace the actor.
+	// That counts from a call's first attempt, and its last needs a moment too.
 	var outwaited atomic.Bool
+	silence := time.AfterFunc(25*time.Second, func() { outwaited.Store(true) })
 	unanswered := regexp.MustCompile("no answer from|no controller answers|lost the controller")
 	gaveUp := func(err error) bool {
 		return outwaited.Load() && err != nil && (connect.CodeOf(err) == connect.CodeUnavailable || unanswered.MatchString(err.Error()))
@@ -175,7 +177,6 @@ func replaceUnderCalls(t *testing.T, newLeader bool) {
 	<-heard
 	time.Sleep(5 * time.Second) // The calls must look older than the next actor, even if a repetition is slow to arrive.
 
-	silence := time.AfterFunc(25*time.Second, func() { outwaited.Store(true) }) // Their patience counts from before that sleep.
 	cut := link.mute()
 	stores("resume")
 	u.tenant.Run("rm", "a")
