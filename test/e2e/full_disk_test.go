@@ -54,7 +54,7 @@ func TestAnActorWorksAndIsSavedOnADiskThatAStrangerKeepsFull(t *testing.T) {
 		}
 		return err
 	})
-	c.Run("fault", "restart", "worker-1")
+	c.CrashWorker("worker-1")
 	c.Checkpoint("a")
 
 	workOnFullDisk("2")
