@@ -213,6 +213,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [What the fixes cost](cost-of-the-fixes.md)
 - [One long turn, while every node is replaced](long-turn.md)
 - [Version 7 against version 6](against-version-6.md)
+- [Version 7 as finished](version-7-as-finished.md)
 - [What testers found in version 6](testers-of-version-6.md)
 - [Loosened tests, and cases that no longer run](loosened-tests.md)
 - [Tests on a distribution's kernels](testing-stock-kernels.md)
