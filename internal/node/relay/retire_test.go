@@ -178,11 +178,11 @@ func TestARetiringNodeEndsHTTP2AfterAnUploadAndNotWithinIt(t *testing.T) {
 	for _, scheme := range []string{"https", "http"} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			var c http2Call
+			var node atomic.Pointer[egress] // The race detector sees no order in bytes that a relay has sent.
 			var whole atomic.Int32
-			c = callHTTP2(t, scheme, 1<<20, func(w http.ResponseWriter, r *http.Request) {
+			c := callHTTP2(t, scheme, 1<<20, func(w http.ResponseWriter, r *http.Request) {
 				first, _ := io.CopyN(io.Discard, r.Body, size/4)
-				c.egress.retiring.Store(new(100 * time.Millisecond))
+				node.Load().retiring.Store(new(100 * time.Millisecond))
 				if rest, _ := io.Copy(io.Discard, r.Body); first+rest == size {
 					whole.Add(1)
 				} else if first > 0 {
@@ -190,6 +190,7 @@ func TestARetiringNodeEndsHTTP2AfterAnUploadAndNotWithinIt(t *testing.T) {
 				}
 				_, _ = w.Write(make([]byte, 20<<10))
 			})
+			node.Store(c.egress)
 			for range 2 {
 				upload, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, c.url, bytes.NewReader(make([]byte, size)))
 				if res, err := c.RoundTrip(upload); err == nil {
