@@ -10,3 +10,5 @@ The test then showed a second cause: the leader started a rival 35 s after the S
 `TestATakeoverWhoseCommitIsLate` relied on one failed commit ending the adoption, and now holds up every try.
 
 An upload of which the store answers no pack for 5 s still earns nothing.
+
+**Its price.** An upload that advances and still cannot end in 45 s now keeps its actor silent for all that time, and then loses the cut all the same. A later benchmark of bursts on one disk had such actors, silent for over 50 s. It did not time this change apart.

@@ -99,16 +99,21 @@ func TestANewLeaderNamesTheLossThatFellWithinTheCall(t *testing.T) {
 func TestANewLeaderDatesAFailoverWithoutTheActorsWorker(t *testing.T) {
 	wallclock.Agree(time.Now().UnixMilli(), time.Now())
 	c := newCluster(t, 1, 2)
-	c.run("a", "w1")
-	must(c.Checkpoint(c.ctx, "a", ""))(t)
-	c.kill("w1")
-	c.eventually("it has failed over", func() bool { a := c.inspect("a"); return a.State == "running" && a.Node == "w2" })
+	c.runAndFailOver()
 	c.awaitUptime("a")
 	c.run("later", "w2") // Its record is written after all that came before.
 	began := c.awaitCalendars()
 	c.kill("c1", "w2")
 	c.start("c1", "w1")
 	c.repeatFork(c.controllers[0], "b", began, "lost its instance on w2")
+}
+
+// runAndFailOver returns once "a" has been saved on w1, has lost that worker, and runs on w2.
+func (c *cluster) runAndFailOver() {
+	c.run("a", "w1")
+	must(c.Checkpoint(c.ctx, "a", ""))(c.t)
+	c.kill("w1")
+	c.eventually("it has failed over", func() bool { a := c.inspect("a"); return a.State == "running" && a.Node == "w2" })
 }
 
 // awaitCalendars returns a time before which every controller has dated all that the leader has written so far.

@@ -15,10 +15,7 @@ func TestKnownADeathJustBeforeAThawIsToldAsALoss(t *testing.T) {
 
 func TestKnownALeaderWithoutItsCalendarBlamesAnEarlierLoss(t *testing.T) {
 	c := newCluster(t, 1, 2)
-	c.run("a", "w1")
-	must(c.Checkpoint(c.ctx, "a", ""))(t)
-	c.kill("w1")
-	c.eventually("it has failed over", func() bool { a := c.inspect("a"); return a.State == "running" && a.Node == "w2" })
+	c.runAndFailOver()
 	c.start("w1")
 	c.awaitUptime("a")
 	must(c.Suspend(c.ctx, "a"))(t)
