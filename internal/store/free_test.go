@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type smallDisk struct {
 	// choosy has it fail the next large blob, and that one's repairs for as long as it is in refused.
 	choosy  atomic.Bool
 	refused sync.Map
+	// unmendable has each repair fail before it has taken room.
+	unmendable atomic.Bool
 	// naming keeps a blob from being counted twice, or not at all, as it gets its name.
 	naming sync.Mutex
 }
@@ -51,6 +54,9 @@ type smallDisk struct {
 func (d *smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	if path.Base(dir) != dataDir {
 		return d.FS.GetDiskUsage(dir)
+	}
+	if d.unmendable.Load() && strings.Contains(string(debug.Stack()), "(*Keeper).restore") {
+		return vfs.DiskUsage{}, syscall.EIO
 	}
 	d.naming.Lock()
 	defer d.naming.Unlock()
@@ -119,6 +125,7 @@ func TestCopiesThatLagDoNotCountAsFreeRoom(t *testing.T) {
 	c, disks := startSmallCluster(t, 40*mib)
 	for _, i := range []int{1, 2} {
 		key := fmt.Sprint("lacked by ", i)
+		disks[i].unmendable.Store(true)
 		c.eventually("lose a third copy", func() error {
 			disks[i].choosy.Store(true)
 			_, err := c.nodes[0].s3.Put(t.Context(), key, content(i, 4*mib), blob.Condition{})
@@ -129,10 +136,11 @@ func TestCopiesThatLagDoNotCountAsFreeRoom(t *testing.T) {
 		})
 	}
 	disks[0].room.Add(-8 * mib) // So the others' room decides.
-	c.waitFree(32*mib, 15)      // A repair holds its room for a moment before it fails.
+	c.waitFree(32*mib, 15)      // A copy holds its room for a moment before it fails.
 	for _, d := range disks {
 		d.choosy.Store(false)
 		d.refused.Clear()
+		d.unmendable.Store(false)
 	}
 	c.waitBlobs(6, c.all()...)
 	c.waitFree(32*mib, 1)
