@@ -47,6 +47,20 @@ A model that had not written them read both as they are now.
 | `TestAStoreGrowsFromThreeNodesToThirtyAndShrinksUnderLoad` | Three waves of nine removals | All 27 leave at once again. A stall fails it, but the time limit is for each further departure, and no longer for all. |
 | `TestTheShardOfAHungDiskGoesToASpareOrFollowsLater` | One put that went right was enough | Sound. Four in a row must go right, judged by their holders. It cannot demand all, as another straggler may rightly take the spare. |
 
+## Tests of whole clusters, up to cf52f31b
+
+A model that had not written them read each change.
+
+| Test | Had become | Verdict |
+|---|---|---|
+| `TestAFollowerGetsCutsWhileACheckpointOrAMoveWaitsForTheStore` | It asked that the call be outstanding, and no longer that nothing be committed | Weaker: a move is still outstanding for a while after its first commit. It now also demands that the newest commit be older than the call. It writes 80 MiB first, so no slow agent can leave the backlog small. |
+| `TestATakeoverStoresDeadPagesOnlyInFramesThatAreMostlyLive` | A frame that is a quarter dead may be stored whole | Sound: that is [the design](takeover-upload.md). The old bound still holds for a store that is short of room, and for frames that are mostly dead. |
+| `runChurner` | It asks for no cut that began after the first generation was seen | It stays, as a spool with room for one cut refuses the next, which is a known issue. It still demands a cut beyond the store's. That may be a small one, and `TestASpoolGivesItsRoomToActorsFiles` then shows less. Its other user waits for two fresh cuts itself. |
+| `killWorkerAndHolder` | It waits for the connection to port 8000, and not for a count | Sound. The count included a connection that the program had closed and that could end at any time. The assertions are the same. |
+| `TestNoRepetitionReachesANewActorOfTheSameName` | A client may give up after 25 s | It stays, and [those now count from the calls](bugs/cluster-tests-that-could-fail-by-chance.md), which excuses it sooner. A client's patience is fixed. No call may ever touch the new actor. |
+| `TestProvisionalCutsReachTheStoreByEveryWay` | A takeover passes for a restart | It stays. A cordon would commit the follower's cut before the restart, and to demand the same epoch would time the restart against the lease. Either way no turn may be lost. |
+| `TestASpoolGivesItsRoomToActorsFiles` | 120 MiB in place of 135 | Sound: only 99 fit beside the spool. |
+
 ## Testers' cases that no longer run
 
 Eight do not compile, and the last two miss their set-up.

@@ -146,7 +146,7 @@ func TestAReplyOutlivesItsReadersHost(t *testing.T) {
 			replies[role].send(t, 50_000)
 		}
 		if c.AwaitReady(); step == "fault restart" {
-			c.Run("fault", "restart", c.Inspect("a").Node)
+			c.CrashWorker(c.Inspect("a").Node)
 			step = "checkpoint a"
 		}
 		c.Run(strings.Fields(step)...)
