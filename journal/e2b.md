@@ -59,6 +59,9 @@ Without HTTPS, those for ports and signed URLs fail too. Two of Python's count i
 
 PyPI was out of reach. Python's package is the source in E2B's repository from before it needed `connectrpc`, which conda-forge lacks. Its present release has not been run.
 
+**At b3655e5b9,** npm 2.68.0 passed 170 of the 179 again, in one run on a local cluster with two workers, on five cores and with no network but the loopback.
+The nine failures are the five above and the four that fetch `https://PORT-ID.localhost`. The runs behind HTTPS, under moves and of Python were not repeated.
+
 Medians of 21 calls from Node were 115 ms for a command, 111 ms for a write and 42 ms for a read, beside a linter on the same cores. A command waits for two checkpoints.
 79 MB of output arrived whole through a move.
 

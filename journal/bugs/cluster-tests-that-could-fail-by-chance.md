@@ -14,6 +14,7 @@ a quarter of the commands began up to 3 s late, and a killed node's process came
 | The other tests of unheard instances | 3 of 7 cases, with late commands | The gate never held a head, so each case had to end within the adoption's 10 s | It holds them from the first upload |
 | `TestNoRepetitionReachesANewActorOfTheSameName` | Both cases, with late commands: the TypeScript client gave up | A client's 30 s count from its call's first attempt, and the test's excuse from the later silence | The excuse counts from the calls too |
 | `TestAReplyOutlivesItsReadersHost`, `TestAnActorWorksAndIsSavedOnADiskThatAStrangerKeepsFull` | A failover, with a late restart | They crashed a worker beside an idle one | `CrashWorker`, which also demands the same instance |
+| `TestConnectionsSurviveMovesRestartsAndADrain` | The same | The same | `CrashWorker` for three of its four crashes of the actor's worker |
 | `TestPackagesAndTheirManuals/python` | It took 101 s of its 180 | A whole suite had the time of one wait. It also gave a server only 2 s to start | Four times as long, and a minute |
 | `TestOnS3FollowersAreNearAndCommitsFarApart` | By reading | It read the follower's name right after the start | It waits for one |
 
@@ -37,5 +38,20 @@ At the test's 50 packets a second the first row predicts far less than one failu
 
 | Test | Why |
 |---|---|
+| `TestConnectionsSurviveMovesRestartsAndADrain/direct` | **It still fails if one of two restarts outlasts the default lease.** No cordon helps a worker that forwards connections, and a longer lease would change a fault test's timing. That was seen only with the late restarts. It also failed once when the machine's disk stalled: three moves took 30 to 52 s, and its connections have 3 minutes for all |
 | `TestADrainedFollowerMayBeSwitchedOff` | It needs the owner's report within 5 s. Reports go with renewals, so an owner that late has lost its lease |
 | `TestAFollowersCutFailsNoDrainAtItsDeadline` | A link that is not slow lets the commit end sooner, which can only make it pass |
+
+## Runs
+
+Counts include subtests. The builds are from cf52f31b to b3655e5b9.
+
+| What | Passed | Failed |
+|---|---|---|
+| `test/e2e`, whole | 373 | The firewall's reload |
+| Its new and changed tests, with late commands and restarts | 90 | Four cases of unheard instances |
+| Nearly all its others, the same way | 271 | Four cases that crash a worker |
+| Unheard instances and followers' drains after the fixes, the same way, three times | 49 | None |
+| `sdk` and `sdk/e2b` | 52 | None |
+| `sdk` with late commands and restarts | 25 | Both cases of the replaced actor |
+| `sdk/e2b` with late commands, five times | 111 | None |

@@ -292,7 +292,12 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 				outbound.awaitAll(c)
 				c.AwaitReady()
 				t.Log(step)
-				c.Run(strings.Fields(step)...)
+				// A cordon would wait for the direct connections that worker-1 forwards.
+				if host := c.Inspect("a").Node; step == "fault restart "+host && (host == "worker-1" || !direct) {
+					c.CrashWorker(host)
+				} else {
+					c.Run(strings.Fields(step)...)
+				}
 			}
 			// The worker that only runs the actor is soon done. The one on which it connected directly has to wait.
 			c.Run("node", "drain", "worker-2")
