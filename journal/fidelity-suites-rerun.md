@@ -1,5 +1,18 @@
 # The fidelity suites after the fixes
 
+## At b3655e5b
+
+Run by one of the developers, on 4 cores that other suites shared, at a machine load of about 150 to 500. No run showed a wrong result.
+The real programs had `-interval 1s -dwell 1s`, and **fewer rounds than the full 20,** for lack of time and disk.
+
+| Suite | Result |
+|---|---|
+| CRIU's suite, `-parallel 12` | 290 of 293 passed, and none was restored wrongly. `aio00`, `aio01` and `session02` did as always |
+| The 16 real programs under pressure: nine with 6 rounds, and `make`, Vim, multiprocessing, `go test`, cargo, Chromium and the JVM with 4 | All passed. None of 1,774 checkpoints failed. Pauses passed 100 ms at p99 for multiprocessing (103), asyncio (107) and Vim (152) |
+| Codex, `srt` and Chromium in their sandboxes, `-pressure 0 -moves -rounds 3` | All passed. None of 190 checkpoints failed. Pauses at p99 were 126, 144 and 270 ms |
+
+Two runs were made again. That of `make`, Vim and multiprocessing was ended for disk, at 5.4 GB, after three rounds without a failure. And cargo did not start at first, as the host's system directories had none.
+
 ## At eef90c09 and d3cee805
 
 Run by a model that had written none of the engine, on 6 cores that other suites shared, at a machine load of about 120 to 600.

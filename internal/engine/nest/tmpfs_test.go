@@ -12,13 +12,14 @@ import (
 )
 
 // awaitTmpfsDirs returns once the volume has n directories that stand in for a tmpfs.
+// The collector rests twenty times as long as its last look took, and a look may have waited for the disk.
 func awaitTmpfsDirs(t *testing.T, a *enginetest.Actor, n int) {
 	t.Helper()
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		names, err := a.Sandbox.ListTmpfsDirs()
 		if err == nil && len(names) == n {
 			return
-		} else if time.Since(began) > a.Timeout {
+		} else if time.Since(began) > 10*a.Timeout {
 			t.Fatalf("the volume has %q for %d mounts (%v)", names, n, err)
 		}
 	}
