@@ -38,7 +38,7 @@ At the test's 50 packets a second the first row predicts far less than one failu
 
 | Test | Why |
 |---|---|
-| `TestConnectionsSurviveMovesRestartsAndADrain/direct` | **It still fails if one of two restarts outlasts the default lease.** No cordon helps a worker that forwards connections, and a longer lease would change a fault test's timing. That was seen only with the late restarts. It also failed once when the machine's disk stalled: three moves took 30 to 52 s, and its connections have 3 minutes for all |
+| `TestConnectionsSurviveMovesRestartsAndADrain/direct` | **It still fails if one of two restarts outlasts the default lease.** No cordon helps a worker that forwards connections, and a longer lease would change a fault test's timing. That happened in one of seven plain runs, on five cores at a load of 340, where a restart took 2.2 s. It failed another of those when the machine's disk stalled: three moves took 30 to 52 s, and its connections have 3 minutes for all |
 | `TestADrainedFollowerMayBeSwitchedOff` | It needs the owner's report within 5 s. Reports go with renewals, so an owner that late has lost its lease |
 | `TestAFollowersCutFailsNoDrainAtItsDeadline` | A link that is not slow lets the commit end sooner, which can only make it pass |
 
