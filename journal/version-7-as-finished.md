@@ -2,6 +2,30 @@
 
 Each pair of builds ran in turn, three times each, on an otherwise idle virtual machine with 32 cores (AMD EPYC) and one disk. The later build's benchmark drove both. Every run is here.
 
+## Deaths at half size: level at p99, worse at the median
+
+    stet bench --stet PATH --actors 13 --memory 512MiB --files 200MiB --workloads c,node,python --workers 2 --windows 0 --drains 0 --rest 10s --settle 12s --deaths 2
+
+A run's p99 is the worst of its 26 samples. Every agent's check passed.
+
+| Runs 1, 2, 3; median (worst), in seconds | d18bb8b5 | b3655e5b |
+|---|---|---|
+| **Lost over the mix** | 8.2 (15.4), 2.3 (4.9), 2.0 (5.9) | 9.5 (14.3), 3.5 (5.7), 3.6 (4.9) |
+| Idle | 7.7 (10.4), 2.2 (2.5), 1.9 (2.7) | 7.6 (10.8), 3.5 (4.4), 3.6 (3.8) |
+| Idle: age of the cut | 0.5 (1.3), 0.3 (0.6), 0.1 (0.6) | 0.9 (1.2), 1.4 (1.6), 1.3 (1.3) |
+| Typical | 10.3 (13.8), 2.5 (4.1), 2.4 (3.9) | 11.9 (14.3), 3.1 (3.7), 3.1 (3.8) |
+| Hot: the better death (the worse) | 8.7 (15.4), 4.5 (4.9), 4.7 (5.9) | 6.8 (10.7), 4.7 (5.7), 4.2 (4.9) |
+| Hot, worst at its oldest cut | 17.7, 6.7, 5.9 | 12.9, 6.2, 6.1 |
+| Silence over the mix | 7.6 (10.2), 1.9 (2.2), 1.7 (2.2) | 7.1 (9.5), 2.2 (2.8), 2.2 (3.0) |
+| Last pause, worst of any agent (ms) | 85, 20, 10 | 118, 9, 17 |
+| Cores of all but the agents | 4.2, 4.0, 2.8 | 4.0, 2.8, 2.5 |
+| Seconds that the cores waited for their host | 4,789, 464, 147 | 3,294, 165, 178 |
+
+- The first pair had a starved host. Each build met the 5 s in one run.
+- **The median is 1.2 to 1.6 s worse.** About a second of that is [the idle cadence](cadence.md), and the rest a longer silence, which we did not trace.
+- Three more runs of b3655e5b, on another such machine and beside no working baseline, lost 3.6 (4.2), 3.0 (3.8) and 3.0 (4.8) s, with silences of 2.3 (3.5), 1.7 (3.8) and 1.7 (2.7). Their cores waited for 217, 68 and 26 s.
+- The gain at p99 that [ce1ec6a3 showed](against-version-6.md) did not recur.
+
 ## Bursts: worse than version 6
 
     stet bench --stet PATH --actors 24 --memory 192MiB --files 64MiB --workloads c,node,python --bursting 6 --bandwidth 50MB --workers 4 --windows 0 --drains 0 --rest 20s --deaths 1
