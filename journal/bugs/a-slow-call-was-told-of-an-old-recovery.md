@@ -7,4 +7,4 @@ So a call that saves it was told of that loss whenever it took longer than the s
 
 **Fix.** The leader dates the loss as it goes over that head. That test now reads heads slowly: it failed 3 runs of 3 before, and passed 8 of 8 after.
 
-**Left.** A slow call in the seconds before the leader has gone over the head is still told, which errs safely. So is one after a loss that the leader found by itself, without a recovery.
+**Left.** A slow call in the seconds before the leader has gone over the head is still told, which errs safely. So is one after a loss that the leader found by itself, without a recovery. It is a known issue.
