@@ -27,3 +27,15 @@ Both scripts ran side by side on six cores, which other tests shared.
 | `density.sh`, without the stage in which all wake | f7a93a07e | Passed in 27 minutes. [The stages](reclaim.md#why-overcommit-does-not-kill) have the figures. |
 
 Run them one after the other, as `make test-kernels` does. On so few cores most of the moves that we watched overran their blackout and began again, and the drain of `run.sh` took 6 to 9.5 of its 10 minutes. One machine of `density.sh` wrote 12.3 GiB to the host's disk.
+
+## On b3655e5b9
+
+These had five cores, which the whole test suite shared from the ninth minute on.
+
+| Script | Result |
+|---|---|
+| `run.sh`, beside `density.sh` | **Failed.** The drain had moved three of four actors when its 10 minutes were up. The cores were saturated, and the store's groups kept losing their leaders until `density.sh` was ended. |
+| `density.sh`, beside `run.sh` | **Not finished.** It was ended in its first stage, after about 12 minutes, as it could not have finished in the time that there was. With `swap: private`, seven agents of 646 MiB had started on a machine of 1.7 GiB. |
+| `run.sh`, alone | Passed in 22 minutes, on 6.12.117 and 7.3.11. Its drain took 7.5. Its tests of `host/cgroup` ran with swap. |
+
+So no drain, restart or death of `density.sh` has run on this commit.
