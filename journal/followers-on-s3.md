@@ -86,7 +86,8 @@ Both rules then ran once on each store, in turn on the same machines, with four 
 | Lost: median, 90%, worst, s | 3.2, 8.7, 53 | 3.9, 18, 75 | 6.9, 20, 84 | 6.6, 17, 37 |
 
 **So the changes halved, but these runs show no gain in seconds.** On S3 only two deaths of each run had been measured when we ended it. An earlier run of the new rule, on other machines whose hosts withheld up to half of their cores, lost up to 153 s.
-We had taken the churn for the main cause, and it was only the largest of several. The rest of the tail was this:
+On 18 workers and S3, hot and bursting actors changed followers 51 times with the rule and 84 without, and [lost less with it](where-the-time-goes.md#earlier-runs). But the hosts withheld more in the run without, so that proves no gain either.
+We had taken the churn for the main cause, and it was only one of several. The rest of the tail was this:
 
 - **The same actor meets a second death** 25 s after its first. Its upload, its load and its first cut on a busy successor can take that long.
 - **Actors pile up,** as nothing moves them to workers that return empty. The last of six had 20 to 24 actors in place of 9, and 0.5 to 7 GB of memory available. The kernel then evicted their files' cache, and block servers took two cores.
