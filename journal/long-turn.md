@@ -89,7 +89,7 @@ The controller's memory rose in every long run, here by about 0.7 MiB a minute. 
 2. **The emptied worker's disk broke the growth rule.** Its 17 samples were 432, 474, 741, 713, 298, 371, 600, 162, 162, 534, 785, 613, 466, 480, 772, 608 and 423 MiB, which show no trend.
    The worker is not done deleting 5 s after its drain, we think, and four samples a quarter are too few for such a figure. The rule was left as it is, and can fail again for this reason.
 3. **One failover waited 15 s for a follower's cut,** in minute 28. That broke no rule. The successor was ready after 1 s, but the leader probed a holder that had no lease and answered every time, until `cutPatience` ended.
-   A worker had been removed 15 s earlier, and its successor started under the same name and address. So the leader may have kept the removed node as the actor's holder, and probed its successor. That is a guess from `placement/salvage.go`. It has no fix and no test.
+   A worker had been removed 15 s earlier, and its successor started under the same name and address. The simulator shows the same wait: the leader kept the removed node as the actor's holder, and probed its successor. [That is fixed](bugs/a-failover-waited-for-a-removed-holder.md), and the turn was not run again.
 
 ## Earlier releases, against b3655e5b9
 

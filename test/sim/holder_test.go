@@ -325,3 +325,19 @@ func TestAFormerFollowerThatReturnsPassesForNoLaterHolder(t *testing.T) {
 		}
 	}
 }
+
+// Its successor has its address, and so answers a Probe.
+func TestNoFailoverWaitsForAHolderThatHasBeenRemoved(t *testing.T) {
+	s, owner, holder := streaming(1)
+	s.Run(time.Second)
+	holder.Kill()
+	owner.Checkpoint("a0")
+	s.Run(20 * time.Second)
+	s.Do(func(sc *placement.Scheduler) { sc.Forget(holder.Name) })
+	holder.Reboot()
+	s.Run(20 * time.Second)
+	owner.Kill()
+	if s.Run(10 * time.Second); len(s.Running("a0")) != 1 {
+		t.Error("the actor does not run 10 s after its host's death")
+	}
+}

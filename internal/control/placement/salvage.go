@@ -98,8 +98,9 @@ type probe struct {
 }
 
 // gone reports whether a worker is taken for dead. One without a lease may only have stalled, which a Probe shows, but not when a zone is lost.
+// A Probe of one that has been removed would reach its successor.
 func (fo *failovers) gone(n *node) bool {
-	return len(n.tenures) == 0 && (n.Address == "" || fo.s.Storm() || n.probe.at != 0 && n.probe.after == n.current && !n.probe.answered)
+	return len(n.tenures) == 0 && (n.Address == "" || fo.s.nodes[n.Name] != n || fo.s.Storm() || n.probe.at != 0 && n.probe.after == n.current && !n.probe.answered)
 }
 
 // probed takes the outcome of an actor's Probe.
