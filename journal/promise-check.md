@@ -6,7 +6,7 @@ Fixes landed all through the first round, so each of its runs has its own commit
 
 No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
 Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
-The sections up to "Verdicts" are of the first round. [The last section](#holds-calm-cuts-and-cuts-in-memory) has the newest verdicts, and the faults found since are in their rounds.
+The sections up to "Verdicts" are of the first round. [The last section](#1926-faults-on-b3655e5b) has the newest verdicts, and the faults found since are in their rounds.
 
 ## Runs
 
@@ -1097,3 +1097,72 @@ Nor were these run: coded packs, `--direct`, `upgrade-reversed`, `earlier.sh`, `
 | The owner of what `stet cp` copies, 12ca1f3f | Right for set-id files, links and read-only directories, in a new and in an existing directory |
 | Held output at an exit, 74acd508 | Its last line was also shown before a restart and a suspension. The rule for small windows was only read |
 | Node tokens, 3cae8990, and grants, cb15c5c1 | No fault, by reading only |
+
+## 1,926 faults on b3655e5b
+
+This is version 7's final product. The checker's runner had written three lines of it, the fix under "Second readings" below.
+**No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte, a stuck actor, or a word of an unheard instance.**
+**But every run failed on pauses,** and one of 750 failovers lost a cut that a follower had. No rule or limit was changed, and no seed was run twice.
+
+### Runs
+
+955 faults were on Stet's own store and 971 with `--as-s3`. They met 3,918 acknowledged checkpoints and 155 unheard runs.
+Each cluster had two cores or less, which were saturated, and the load on the machine's 32 was 190 to 920, and 300 at the median. So these runs cannot say whether pauses hold on a fit host.
+
+| Seed | Store | Stories | Actors | Faults | Failovers | Pause, p99 (as workers report it) | Longest failover | Failed also on |
+|---|---|---|---|---|---|---|---|---|
+| 65011 to 65014 | Own, own, S3, S3 | Bursty | 5 or 6 | 55 | 29 | **337 to 558 ms** (50 to 73) | 14 s | Find 3, in 65012 |
+| 65021 | Own | Bursty | 3 | 202 | 67 | **643 ms** (77) | 28 s | |
+| 65022 | Own | Bursty | 3 | 208 | 76 | **584 ms** (113) | 41 s | Find 2, twice |
+| 65031 | Own | Bursty | 3 | 248 | 109 | **535 ms** (95) | 19 s | Find 1 |
+| 65023 | S3 | Bursty | 3 | 220 | 82 | **417 ms** (56) | 30 s | |
+| 65024 | S3 | Bursty | 3 | 212 | 112 | **531 ms** (100) | 32 s | |
+| 65032 | S3 | Bursty | 3 | 257 | 81 | **259 ms** (69) | 15 s | |
+| 65033 | S3 | Bursty | 3 | 256 | 119 | **203 ms** (62) | 34 s | |
+| 65025 | Own | `upgrade` from d18bb8b5, bursty | 5 | 13 | 0 | **793 ms** (103) | None | Find 2, five times |
+| 65034 | Own | The usual ones, with errands | 5 | 224 | 69 | **105 ms** (49) | 24 s | Finds 3 and 4 |
+| 65035 | Own | A revocation, a key's change and two recoveries | 2 | 11 | 1 | **136 ms** (52) | 3 s | |
+| 65036 | Own, coded | A lost zone, a store node that leaves, a notice, a greedy neighbour | 3 | 20 | 5 | **211 ms** (73) | 4 s | |
+
+- The first four were interrupted after five minutes, as they were too slow to reach 1,000 faults. The rest have fewer actors for that reason.
+- The upgrade lost no work, but its one unplanned kill caused no failover.
+- In 65034, 50 of 513 errands had a step that failed openly. They were spread over all kinds, and were not read one by one. `directed.sh` kept all seven.
+- Seed 65001 ran on 6c03bdd6, with 18 stories that no run draws, and was interrupted after 35 faults. It **failed** on pauses (134 ms) and on 37 stalled connections, as in find 2.
+
+### Finds
+
+| | What happened | Cause |
+|---|---|---|
+| 1 | An actor went on from a follower's earlier cut, and lost 6 writes, or 0.6 s, that `inspect` had shown on a follower. Its owner was cut off 0.7 s after that cut. | Inferred, as the logs name no follower of a calm actor. Its follower had been cut off, replaced and had just returned, still with a cut of that epoch. A follower reports only a new epoch, so if it is named again, only the owner tells of its next cut, up to a second later. The simulator loses the cut every time in that order. **It is open.** |
+| 2 | Seven connections stood still for 10 s. | Each was in a move that took 21 s or more. That is the known `ASlowTargetStallsAMovesConnections`. The upgrade's five came in its first two minutes, between workers that were still d18bb8b5's. |
+| 3 | Twice an actor was silent in an outage: of the controllers, and of one store node. | Each was in a routine move of 5 or 15 s, and was being rebuilt on its target. It lost nothing. |
+| 4 | `fsck` of a fork listed a generation as "cannot be read". | An error of the checker. All three store nodes were cut off, and the error was a dial's timeout. The errands allow for an outage there, and the check of forks does not. It is not mended. |
+
+### Verdicts
+
+The list now has 224 promises. The 33 new ones are D46 to D53, S23, C17, C18, X10, F13, T21 to T24, and those on templates (E), swap (M), and joining and Kubernetes (J).
+`check verdicts` had the 15 histories and the output of `directed.sh`, and no log of tests. It finds 67 kept, 45 kept in part, 21 broken and 91 untested.
+
+| Promises | Verdict |
+|---|---|
+| B6 | **Broken** at that load |
+| D38, D49 | **Broken** by find 1 |
+| C6, U5 | **Broken** by find 2. D3, G4, C1 to C3, C5, C12, C15 and C16 share its rule, and no byte was wrong |
+| D7, G5 | **Broken** by find 3 |
+| A2, F1 to F3, F12 | Marked as broken by find 4, which is the checker's |
+| D18, D25, C7, A15, L3; and in part D11, D24, D27, S7, S8, S11, S16, C4, A14, F6, T4, T14, P5 | Kept. These had no verdict last time |
+| D17, S14; and in part D26, D28, X7 | Kept on 6c03bdd6 only. C10 had its stories there, and shares the rule of the stalled connections |
+| D15, S17 | No verdict: their stories were not drawn |
+| D14, D16, D19 to D21, D34, D41 to D48, D51, D53; S12, S13, S15, S18 to S20, S22, S23; G6 to G8; C11, C13, C14, C17, C18; A8, A17 to A19, A24 to A26; X9, X10, L2, R5; F9 to F11, F13; T7 to T13, T15 to T24; all of E, M and J; P6, U4, U7 | No verdict: no record can judge them. [The list](../test/check/promises.md) names the tests of each |
+
+So no record has secrets, templates, swap, joining or Kubernetes. No test covers the bound of A8, a cloud's own S3, a build beside Docker's, two real kinds of processor, or the chart with a bucket, an autoscaler or a spot notice.
+Nor were these run: `--direct`, `upgrade-reversed`, the planted bugs, and the `huge`, `threaded` and `cramped` actors.
+
+### Second readings
+
+| Change | Result |
+|---|---|
+| A new leader compares its followers' cuts, c61babee | [It lost cuts in another order](bugs/a-new-leader-took-the-earlier-cut.md), now mended |
+| A takeover's earned time, c47fee35; losses dated by the index, 2e570688; a fork's wait for shared blocks, 03ebbdf8; swap off by default, 3c8685b2 | No fault, by reading. The runs above had no wrong `aborted`, and no cut that was given up without a cause |
+| The long turn's judge | It missed stalled echoes and failed checkpoints, and now has rules for both |
+| `proxy/silence.go`, the leader's changes for scale, the last rules for HTTP/2, half-live frames, init's priority, the spacing of hot cuts, and a drain's deadline | No fault, by reading only |

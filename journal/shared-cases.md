@@ -3,6 +3,46 @@
 There are 178 cases, written against 3e6ac60 or against earlier releases, and 28 more written against 235eed42. Each run had six to ten at a time, on 6 to 32 cores.
 A case that passes does not close its bug's whole kind: each bug's file says what is left, and the README lists what is open.
 
+## At version 7
+
+There are 409 cases by now. A model that had written none of this version ran them, on about two cores of its own and at a load of 20 to 1,170.
+**376 passed at once, 17 passed at a later try, eight never passed, and eight no longer compile.** None showed a regression of the product.
+
+| Commit | Cases |
+|---|---|
+| cf52f31b | About the first 100 to end, among them `left/` and `images/` |
+| 15aed6ec, which mends the tracer's standstill | About 270 more |
+| 6c03bdd6 | 15 second tries |
+| b3655e5b, the final product | 59, of which 56 passed: `images/`, 12 of `left/` five times each with no failure, the 12 Go cases, the ten that should run alone, the last unrun ones, and further tries |
+
+So about 350 cases have not run on the final product. The ten that should run alone ran five at a time, beside the checker.
+
+These never passed:
+
+| Case | What it said | Cause |
+|---|---|---|
+| `rebooted-store-waits-for-a-dead-fellow`, `checkpoint-ends-a-lingering-close`, `mount-ids-change` | They failed | Each is a row of the known issues, the last as `mounts-get-other-ids.sh` |
+| `checkpoint-kills-swapped` | The host has no swap | The machine. It is the one case of `left/` that did not run |
+| `fsck-stops-at-damage` | No large blob | It is outdated, as at eef90c09. It was not ported again |
+| `first-node-of-a-zone-gets-everything` | The store did not form, and then no result in 20 minutes | Probably the load: it needs 12 nodes and 14 minutes |
+| `running-but-stuck-without-store` | The files had loaded before the cut | It missed its moment, at a load of 500. It had one try |
+| `upgraded-hot-actor-is-never-saved-again`, from d18bb8b5 | Twice, the actor did not outlive its worker's restart | Not found. A copy that would have kept the logs passed on b3655e5b. Our guess is a restart that outlasted the lease |
+
+These passed later. That does not show the cause where the table says "probably".
+
+| Case | What it first said | Cause |
+|---|---|---|
+| `update-hangs-with-the-old-workers-disk` (failed), `image-after-worker-restart` | No progress for minutes | Probably the standstill: a tracer held three of their cores in those minutes |
+| `corrupt-volume-after-late-close`, `richer-worker-strands-actor`, `emptied-store-stays-full` (all failed) | The case's own timeout of 15 s, 30 s or 20 minutes ended a call | Probably the load |
+| `one-full-disk-stops-groups` (failed) | One actor was not saved for 30 s | Probably the load. A copy that kept errors had none, but ran out of time |
+| `package-deletes-paused-sandbox` | Its sandbox was gone | The load: creating it took 9 of its 10 s |
+| `deleted-while-read-ahead`, `busy-actor-starves-calls`, `drain-model-stream`, `direct-reply-after-a-half-close-never-arrives` | Too few generations, a busy machine, or a mock that did not listen in time | Probably the load |
+| `allowed-alias-stops-resolving`, `one-cut-off-etcd-member-stops-failovers` | No Netty, no etcd | They passed once those were installed |
+| Three of `upkeep/` | No previous release | They and a fourth are written for 235eed42, whose nodes no longer run beside these. All four passed with d18bb8b5 as `OLD_STET` |
+| `death-in-a-store-outage-drops-the-followers-cut` | The actor does not run ahead | It is outdated: it looks for a follower's cut on disk, which is now in memory. Only a copy that asks `inspect` has passed |
+
+The eight Go cases that use deleted names are [those of ea6b6063](#at-ea6b6063-and-2106aa8a). They were not ported again, and each still has its test in the repository.
+
 ## At eef90c09
 
 A model that had written none of the fixes ran 204 of the 206 on 6 saturated cores, at a machine load of 80 to 890. The two that put 5cecbc3's nodes beside today's are retired.
