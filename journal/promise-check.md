@@ -1100,7 +1100,7 @@ Nor were these run: coded packs, `--direct`, `upgrade-reversed`, `earlier.sh`, `
 
 ## 1,926 faults on b3655e5b
 
-This is version 7's final product. The checker's runner had written three lines of it, the fix under "Second readings" below.
+This is version 7's product, but for [one later condition](bugs/a-failover-waited-for-a-removed-holder.md). The checker's runner had written three lines of it, the fix under "Second readings" below.
 **No run showed a lost acknowledgment, a torn cut, a second committer, a wrong byte, a stuck actor, or a word of an unheard instance.**
 **But every run failed on pauses,** and one of 750 failovers lost a cut that a follower had. No rule or limit was changed, and no seed was run twice.
 
@@ -1133,7 +1133,7 @@ Each cluster had two cores or less, which were saturated, and the load on the ma
 
 | | What happened | Cause |
 |---|---|---|
-| 1 | An actor went on from a follower's earlier cut, and lost 6 writes, or 0.6 s, that `inspect` had shown on a follower. Its owner was cut off 0.7 s after that cut. | Inferred, as the logs name no follower of a calm actor. Its follower had been cut off, replaced and had just returned, still with a cut of that epoch. A follower reports only a new epoch, so if it is named again, only the owner tells of its next cut, up to a second later. The simulator loses the cut every time in that order. **It is open.** |
+| 1 | An actor went on from a follower's earlier cut, and lost 6 writes, or 0.6 s, that `inspect` had shown on a follower. Its owner was cut off 0.7 s after that cut. | Inferred, as the logs name no follower of a calm actor. Its follower had been cut off, replaced and had just returned, still with a cut of that epoch. A follower reports only a new epoch, so if it is named again, only the owner tells of its next cut, up to a second later. The simulator loses the cut every time in that order. It is the known issue `AFollowerThatIsNamedAgainHoldsItsCutUnnoticed`. |
 | 2 | Seven connections stood still for 10 s. | Each was in a move that took 21 s or more. That is the known `ASlowTargetStallsAMovesConnections`. The upgrade's five came in its first two minutes, between workers that were still d18bb8b5's. |
 | 3 | Twice an actor was silent in an outage: of the controllers, and of one store node. | Each was in a routine move of 5 or 15 s, and was being rebuilt on its target. It lost nothing. |
 | 4 | `fsck` of a fork listed a generation as "cannot be read". | An error of the checker. All three store nodes were cut off, and the error was a dial's timeout. The errands allow for an outage there, and the check of forks does not. It is not mended. |

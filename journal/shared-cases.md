@@ -13,7 +13,7 @@ There are 409 cases by now. A model that had written none of this version ran th
 | cf52f31b | About the first 100 to end, among them `left/` and `images/` |
 | 15aed6ec, which mends the tracer's standstill | About 270 more |
 | 6c03bdd6 | 15 second tries |
-| b3655e5b, the final product | 59, of which 56 passed: `images/`, 12 of `left/` five times each with no failure, the 12 Go cases, the ten that should run alone, the last unrun ones, and further tries |
+| b3655e5b, the final product but for one condition | 59, of which 56 passed: `images/`, 12 of `left/` five times each with no failure, the 12 Go cases, the ten that should run alone, the last unrun ones, and further tries |
 
 So about 350 cases have not run on the final product. The ten that should run alone ran five at a time, beside the checker.
 
