@@ -2,7 +2,7 @@
 
 When a busy fleet's worker dies, half of its actors lose under 3.7 s on Stet's own store, and under 5.4 s on one that acts as a cloud's S3. That is 2.3 and 3.4 times the limit.
 The last tenth lose 19 to 289 s. **The target of 5 s at p99 is missed by far:** it is 120 and 111 s, where the run before had 40 and 29.
-The machines' hosts withheld twice as much processor time as in that run. We think that this explains most of the difference, but did not run the two builds in turn.
+The machines' hosts withheld twice as much processor time as in that run. But [in turn on the same machines](#the-two-builds-in-turn), on S3, this build lost more than the earlier one in three runs of three, so part of the difference is probably a regression.
 
 ## The questions
 
@@ -15,8 +15,9 @@ The machines' hosts withheld twice as much processor time as in that run. We thi
 | What do hot actors' cuts and slow rebuilds wait for? | One machine has not shown either. | A third of that fleet on each store, with each step logged |
 | Does an acknowledged checkpoint outlive [a power cut](#power-cuts) of workers, or of the whole store? | A killed process keeps its unsynced writes. | Three workers and six store nodes, of 2 to 4 cores |
 | What does the finished release lose, at that pace and at a calmer one? | As for the third | As for the third |
+| Did b3655e5b lose more than adeca46f on S3 because of its changes, or of its machines? | As for the third | Two fleets of half that size, which swap builds |
 
-The first three took 294 core-hours, the fourth 155, and the last three 316. [The emulated fleets](control-at-scale.md#450000-actors) took 200.
+The first three took 294 core-hours, the fourth 155, the next three 316, and the last 72. [The emulated fleets](control-at-scale.md#450000-actors) took 200.
 
 ## The job
 
@@ -120,6 +121,32 @@ This is another job than the one above, and ran on the own store's machines stra
 Idle agents lost 5.9 s at worst, no lease ended falsely, and no cut was given up. **But the tail stayed,** so the pace is not its only cause. Of the 20 that lost over 20 s, 15 ran soon and stayed under their earlier rate, and four hot or bursting ones had cuts of 59 to 122 s.
 Three agents have no figures, as they were being moved around their worker's death. We ended the run during the last moves, before the agents' checks. It was not run on S3.
 
+### The two builds in turn
+
+Two fleets, A and B, each had 9 workers of 8 cores, 12 store nodes of 2, and a controller. In each of three rounds one ran adeca46f and the other b3655e5b, and then they swapped. The benchmark was b3655e5b's for both.
+
+    ACTORS=72 BURSTING=4 HOT_FILES=2048 DEATHS=9 DRAINED=0 WARM_UP=110 AS_S3=true test/fleet/deaths.sh run DIR HOST START RESULTS LINK DISK
+
+| Build | Fleet, round | Failovers | Lost: half, 90%, last | Weighted: median and p99 | Lost over 20 s | A typical rebuild's median | False deaths | Cores withheld: mean and worst worker |
+|---|---|---|---|---|---|---|---|---|
+| adeca46f | A, 1 | 118 | 10.3, 31, 121 | 9.6 and 100 | 22 | 4.5 | 0 | 0.6, 3.3 |
+| adeca46f | B, 2 | 125 | 5.1, 17, 74 | 4.9 and 74 | 7 | 2.9 | 0 | 0.2, 0.6 |
+| adeca46f | A, 3 | 119 | 7.0, 25, 114 | 6.7 and 79 | 16 | 4.9 | 0 | 0.3, 0.6 |
+| b3655e5b | B, 1 | 89 | 13.7, 39, 141 | 12.2 and 127 | 30 | 6.2 | 1 | 0.2, 0.5 |
+| b3655e5b | A, 2 | 129 | 11.1, 49, 110 | 10.0 and 107 | 43 | 8.9 | 0 | 0.5, 2.3 |
+| b3655e5b | B, 3 | 105 | 10.1, 47, 125 | 7.4 and 95 | 33 | 11.0 | 0 | 0.1, 0.2 |
+
+**It is probably a regression.** The newer build lost more in every round and on both fleets, though its hosts withheld no more. 33% of its failovers lost over 20 s, against 12%.
+Three runs each do not give its size, and the weighted figures overlap. The older build's p99 was also far above its earlier 29 s. This fleet is harsher, as a death's actors have half as many successors, so it cannot say how much of 29 against 111 is the build's.
+
+We suspect [keeping followers](followers-on-s3.md#keeping-a-follower) (2927b279), but did not run it apart here, and the one larger run without it lost more. A death's busiest successor took 65 to 67% of its actors, against 58 to 59%, and at times every busy one. Only the newer build's runs evicted actors, 3 to 6 times each.
+
+Every agent's check of its state passed in all six runs. The newer build's figures lean to the good side:
+
+- Three hot or bursting agents were silent for over a minute, and have no figures. The older build had none such.
+- Two of its deaths have no figures, since the agents' rates were not known in time, or one gave no reply.
+- One idle agent has none, since it was moved again before the benchmark looked. With each build, one agent was not taken over before its worker returned.
+
 ## Power cuts
 
 [`check watch`](../test/check/README.md) kept 37 actors busy on three workers and six store nodes in three zones, with one controller. It recorded each acknowledged checkpoint, and what the actor had counted by then.
@@ -136,7 +163,7 @@ Neighbours and connections were not tested. The first run's pauses had a p99 of 
 
 | | What | Evidence | To try |
 |---|---|---|---|
-| 1 | The machines | Hosts withheld 0.4 to 1.4 cores of a worker in different runs, and up to 4.4. No gain of less than that shows | Repeat on hosts that withhold nothing, with the builds in turn |
+| 1 | The machines | Hosts withheld 0.4 to 1.4 cores of a worker in different runs, and up to 4.4. No gain of less than that shows | Repeat on hosts that withhold nothing. Find [the probable regression](#the-two-builds-in-turn) by running builds in turn |
 | 2 | A saturated owner's cuts | A hot actor's cut on its follower was 7.6 s old at the median and 55 at p99, and on S3 5.1 and 38 | Replace a follower only if the wait was for it. Move actors off a saturated worker: nothing does |
 | 3 | The successor's processors | Saturated for four fifths of the last tenth's time. Stet uses over half of a worker's busy cores | Count withheld time as load when followers are chosen |
 | 4 | The upload before a hot actor is heard | 1 to 2 GB in 3 to 15 s, and one cut given up | Bound the backlog. Give no cut up for a generation that is older than the wait |
