@@ -14,6 +14,13 @@ import (
 // killLag is for how long after a group has run out of its own memory a kill is put down to that. One shortage can take several.
 const killLag = 10 * time.Second
 
+// judgedMark is the extended attribute of a group's directory that counts the kills which a watch has put down to its own limit.
+// The next watch leaves those alone: that limit may have been raised since.
+const judgedMark = "trusted.stet.own-kills"
+
+// largestCharge is the most that one charge asks for, if its failure can cost a process: PAGE_ALLOC_COSTLY_ORDER.
+const largestCharge = 8 << 12
+
 // Kills are processes that the kernel has killed for want of memory.
 type Kills struct {
 	// Own counts those for the group's limit, and Outside those for the machine's memory or a limit further up.
@@ -58,12 +65,26 @@ func (g *Group) WatchOOM() *OOMWatch {
 	} else {
 		w.log.skip()
 	}
-	if met := w.limitMet(); met > 0 && !w.news.foreign {
-		if w.kills, w.shortAt = kills, time.Now(); w.notices < 0 {
+	w.kills = g.judgedKills()
+	met := w.limitMet()
+	if met > 0 && !w.news.foreign {
+		w.kills, w.shortAt = kills, time.Now()
+		g.noteJudged(kills)
+		if w.notices < 0 {
 			w.shortages = met
 		}
 	}
 	return w
+}
+
+func (g *Group) judgedKills() int64 {
+	var count [8]byte
+	_, _ = unix.Getxattr(g.paths.Memory, judgedMark, count[:]) // A group without the mark has none.
+	return int64(binary.NativeEndian.Uint64(count[:]))
+}
+
+func (g *Group) noteJudged(kills int64) {
+	_ = unix.Setxattr(g.paths.Memory, judgedMark, binary.NativeEndian.AppendUint64(nil, uint64(kills)), 0) // The next watch then goes by the kernel's counts.
 }
 
 // subscribe returns an eventfd that counts the shortages of the version 1 group at dir and of those above it, or -1.
@@ -98,8 +119,13 @@ func (w *OOMWatch) limitMet() int64 {
 		return count
 	}
 	count, _ := readNumber(p.Memory, "memory.failcnt")
-	withSwap, _ := readNumber(p.Memory, "memory.memsw.failcnt")
-	return count + withSwap
+	// The limit on the sum with swap is tried first, and newer kernels count no failure there. Its high-water mark shows that it was met.
+	highest, _ := readNumber(p.Memory, "memory.memsw.max_usage_in_bytes")
+	limits := w.group.Limits()
+	if limits.Memory > 0 && highest+largestCharge > limits.Memory+limits.Extra {
+		count++
+	}
+	return count
 }
 
 // Look returns the kills since the last look. They should be a few seconds apart at most.
@@ -132,6 +158,9 @@ func (w *OOMWatch) Look(now time.Time) (k Kills, err error) {
 		k.Outside = fresh
 	default:
 		k.Own = fresh
+	}
+	if k.Own > 0 {
+		w.group.noteJudged(kills)
 	}
 	if fresh > 0 {
 		k.Names, news = news.victims, oomNews{}
