@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/broker"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/hostproc"
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/landlock"
@@ -109,16 +110,17 @@ func (k *capture) captureNested() error {
 	return err
 }
 
-// checkCode refuses a mapping that its mount would not let a restore make.
+// checkCode refuses an executable or a mapping that its mount would not let a restore give its process.
+// Some kernels show no such mount for a mapping of a host's file, which is then made again through the actor's own.
 func (s *state) checkCode() error {
 	if s.Mounts == nil {
 		return nil
 	}
+	forbidden := func(id fileref.ID) bool { return id != 0 && s.Mounts.ForbidsExec(s.Files.Files[id-1].Mount) }
+	forbiddenCode := func(m memory.Mapping) bool { return m.Prot&unix.PROT_EXEC != 0 && forbidden(m.File) }
 	for _, space := range s.Memory.Spaces {
-		for _, m := range space.Mappings {
-			if m.File != 0 && m.Prot&unix.PROT_EXEC != 0 && s.Mounts.ForbidsExec(s.Files.Files[m.File-1].Mount) {
-				return tracee.Unsupported("pid %d, which runs code from a mount that has become noexec", space.Pids[0])
-			}
+		if forbidden(space.Exe) || slices.ContainsFunc(space.Mappings, forbiddenCode) {
+			return tracee.Unsupported("pid %d, which runs code from a mount that has become noexec", space.Pids[0])
 		}
 	}
 	return nil

@@ -95,7 +95,7 @@ func loaderOf(space *memory.AddressSpace) fileref.ID {
 			}
 		}
 	}
-	return space.Exe
+	return space.Program()
 }
 
 // A visit is the stay of a waiting tree on a richer processor than it has seen.

@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -19,6 +21,21 @@ func TestProcessorTimeNeverGoesBack(t *testing.T) {
 			a.Start("/app/usage").Serve()
 		})
 	}
+}
+
+// The executable of such a program and its mappings can be different files to a cut.
+func TestProcessorTimeGoesOnInAStaticProgramOfTheHost(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	if err := errors.Join(os.Chmod(dir, 0o755), os.WriteFile(dir+"/usage", enginetest.CompileC(t, "testdata/usage.c", "-static"), 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	enginetest.New(t).Start(dir + "/usage").Serve()
 }
 
 func TestProcessorTimeGoesOnInASandbox(t *testing.T) {

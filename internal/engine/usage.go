@@ -177,8 +177,9 @@ func mappedFile(p *tracee.Process, m memory.Mapping) string {
 
 // goCalls returns the address of the function through which a Go program makes its calls, or 0.
 func (c codeFiles) goCalls(p *tracee.Process, space *memory.AddressSpace) uint64 {
+	program := space.Program()
 	for _, m := range space.Mappings {
-		if m.File != space.Exe || m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
+		if m.File != program || m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
 			continue
 		}
 		if _, read := c.goAt[m.File]; !read {
@@ -199,7 +200,8 @@ func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace, ha
 			texts = append(texts, m)
 		}
 	}
-	static := !slices.ContainsFunc(texts, func(m memory.Mapping) bool { return m.File != space.Exe })
+	program := space.Program()
+	static := !slices.ContainsFunc(texts, func(m memory.Mapping) bool { return m.File != program })
 	var found, wanted bool
 	for _, m := range texts {
 		isLibrary := static || cputime.LibraryName.MatchString(string(c.opener.File(m.File).Path))

@@ -37,6 +37,17 @@ type AddressSpace struct {
 	Settings Settings
 }
 
+// Program returns the file from which the executable's code is mapped. That need not be Exe: a mapping stays on the host's
+// file when the actor changes it, and some kernels name every mapping of a host's file by the overlay below the actor's.
+func (s *AddressSpace) Program() fileref.ID {
+	for _, m := range s.Mappings {
+		if m.Kind == PrivateFile && m.Start <= s.Layout.StartCode && s.Layout.StartCode < m.End {
+			return m.File
+		}
+	}
+	return s.Exe
+}
+
 // A Mapping is one line of /proc/pid/maps.
 type Mapping struct {
 	Start uint64     `cbor:"1,keyasint"`
