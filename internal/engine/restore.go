@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -103,6 +104,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return err
 	}
 	defer func() { err = errors.Join(err, dismiss()) }()
+	if err := t.showProgram(s.Sessions); err != nil {
+		return err
+	}
 	if err := errors.Join(sysv.SkipUsedIDs(sb, s.IPC), sysv.RestorePOSIXQueues(sb, s.IPC, init)); err != nil {
 		return err
 	}
@@ -199,6 +203,16 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 func (t *Tree) clocks() (c task.Clocks) {
 	c.Monotonic, c.Boottime = t.config.Sandbox.Clocks()
 	return c
+}
+
+// showProgram must come before any file is opened, since a process can hold one of the links that it makes.
+func (t *Tree) showProgram(slots []slot) error {
+	for _, s := range slots {
+		if s.id() == MainSession {
+			return t.config.Sandbox.ShowProgram(pidns.ActorPID(s.Pid))
+		}
+	}
+	return nil
 }
 
 func (t *Tree) restoreSessions(slots []slot) error {

@@ -22,6 +22,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee/inject"
 )
 
+// MainSession is the id of the session of the actor's own program, whose streams an image shows as those of pid 1.
+const MainSession = "main"
+
 // errForgotten ends the waits on a session.
 var errForgotten = errors.New("the session has been closed")
 

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -46,8 +45,6 @@ type Command struct {
 	Expendable bool
 	// Urgent puts it ahead of the actor's other processes in the queue for processors, for longer than others.
 	Urgent bool
-	// Forked, if not nil, is told its pid before it has run anything.
-	Forked func(pidns.ActorPID) error
 }
 
 // An ExecError says that a command's directory or program cannot be used.
@@ -126,8 +123,8 @@ func (t *Tree) launch(init *tracee.Process, record *slot, c Command) (err error)
 	child := first.Process
 	record.Pid = int32(child.NSPid)
 
-	if c.Forked != nil {
-		if err := c.Forked(child.NSPid); err != nil {
+	if record.id() == MainSession {
+		if err := t.config.Sandbox.ShowProgram(child.NSPid); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/name"
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/host/image/imagetest"
@@ -24,12 +25,14 @@ func TestWhatImagesCountOnFromDockerHoldsThroughAFailover(t *testing.T) {
 	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), imagetest.New(t, oci.Config{
 		Entrypoint: []string{""}, Cmd: []string{"sh", "-c", "echo first >/proc/1/fd/1; exec sleep infinity"},
 		Env: []string{"PATH=/bin", "BARE"}, Volumes: map[string]struct{}{"/var/data": {}},
-	}, append(imagetest.Programs(t, "sh", "cat", "id", "sleep", "stat", "chown", "bwrap"), large,
+	}, append(imagetest.Programs(t, "sh", "cat", "id", "sleep", "stat", "chown", "bwrap", "perl"), large,
 		file("etc/passwd", "root:x:0:0::/admin:/bin/sh\n"), file("etc/group", "wheel:x:10:root\n")))))
 	c.Run("run", "--name", "a", "--image", archive)
 	c.Run("exec", "a", "--", "sh", "-ec", `echo >/mine; chown 250000:2147483646 /mine
 		bwrap --ro-bind / / --dev /dev sleep infinity >/dev/null 2>&1 &`)
 	holder := strings.TrimSpace(c.Run("exec", "-u", "300000:400000", "a", "--", "sh", "-c", "sleep infinity 2>&1 | cat >/dev/null 2>&1 & echo $!"))
+	// It holds the link itself, as a resolver does that follows a path one name at a time.
+	c.Run("exec", "a", "--", "perl", "-e", fmt.Sprintf(`sysopen(LINK, "/proc/1/fd/1", %d) or die $!; fork and exit; close STDOUT; close STDERR; sleep`, unix.O_PATH|unix.O_NOFOLLOW))
 	c.Checkpoint("a")
 	failOver(c, "a")
 

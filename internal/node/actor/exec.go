@@ -21,7 +21,7 @@ import (
 const (
 	workDir     = "/app"
 	usualPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin"
-	mainSession = "main"
+	mainSession = engine.MainSession
 	commandsDir = "commands"
 )
 

@@ -155,7 +155,6 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []comm
 	in.removeDrafts(ctx, undos)
 	var err error
 	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.InitAlone || !spec.IsNoProgram(cmd.Args) {
-		cmd.Forked = in.sandbox.ShowProgram
 		_, err = in.tree.Spawn(ctx, mainSession, cmd)
 	}
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
@@ -197,11 +196,6 @@ func (in *Instance) resume(head heads.Head, from heads.Kept, took time.Duration)
 	in.inheritBehind()
 	if err := in.logs.Append(outlog.System, outlog.Opening(note, from.Template)); err != nil {
 		return err
-	}
-	if main := in.tree.Session(mainSession); main != nil {
-		if err := in.sandbox.ShowProgram(main.Pid()); err != nil {
-			return err
-		}
 	}
 	return in.tree.Resume()
 }
