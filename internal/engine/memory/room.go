@@ -5,8 +5,9 @@ import (
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
-// A restore can need more memory than the actor had: for pages that it cannot share again, and for freed ones that come back as
-// ordinary ones. The actor's limit is raised by that much, so that it keeps the room that it had. See journal/bugs/inventory-F2-more-memory-after-a-restore.md.
+// A restore can need more memory than the actor had: for pages that it cannot share again, for freed ones that come back as
+// ordinary ones, and for what it held in swap beyond its limit.
+// The actor's limit is raised by that much, so that it keeps the room that it had. See journal/bugs/inventory-F2-more-memory-after-a-restore.md.
 
 // Extra returns the bytes that the restored actor is due beyond its limit.
 func (b *Rebuild) Extra() int64 {
@@ -40,5 +41,8 @@ func (s *State) noteRoom(has cgroup.Resident, freed int64) {
 	const kernels, tableShare = 16 << 20, 64 // for what the kernel holds on its behalf
 	pages := has.Private + has.Shared
 	inUse := min(has.Extra, max(0, pages+pages/tableShare+kernels-(has.Limit-has.Extra)))
+	if has.Overdraft > 0 { // Swap has let it pass its limit, and the next host may have none.
+		inUse = has.Extra + has.Overdraft + kernels
+	}
 	s.Extra, s.Excess, s.Private = has.Extra, inUse+freed, max(0, has.Private-has.Freed)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
 func TestTheColdestChunksHoldAsMuchAsWasInSwap(t *testing.T) {
@@ -22,5 +23,16 @@ func TestTheColdestChunksHoldAsMuchAsWasInSwap(t *testing.T) {
 	}
 	if got := (chunkRuns{1, 1, 1 << 62, 1, 7}).ranges(); !slices.Equal(got, quarters(4, 8)) {
 		t.Errorf("runs that make no sense gave %v", got)
+	}
+}
+
+func TestARestoreMakesRoomForWhatSwapHeldBeyondTheLimit(t *testing.T) {
+	const limit, overdraft = 96 << 20, 4 << 20
+	for _, extra := range []int64{0, 32 << 20} {
+		var s State
+		s.noteRoom(cgroup.Resident{Private: limit + extra + overdraft, Swapped: 50 << 20, Limit: limit + extra, Extra: extra, Overdraft: overdraft}, 0)
+		if got := (&Rebuild{state: &s}).Extra(); got < extra+overdraft {
+			t.Errorf("a restore adds %d MiB for an actor that was %d MiB beyond its plain limit", got>>20, (extra+overdraft)>>20)
+		}
 	}
 }

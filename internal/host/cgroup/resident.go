@@ -21,6 +21,8 @@ type Resident struct {
 	Faults, MajorFaults int64
 	// Limit is its limit on memory, or 0, and Extra the part of that from [Group.Extend].
 	Limit, Extra int64
+	// Overdraft is by how much it would pass that limit with its swapped pages in memory. See [Group.CheckFit].
+	Overdraft int64
 }
 
 // Resident reads the group's statistics of memory.
@@ -35,6 +37,9 @@ func (g *Group) Resident() (r Resident, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r.Limit, r.Extra = g.limits.Memory+g.limits.Extra, g.limits.Extra
+	if r.Swapped > 0 {
+		r.Overdraft, _ = g.overdraftLocked(r.Limit)
+	}
 	return r, err
 }
 

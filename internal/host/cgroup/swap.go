@@ -120,12 +120,11 @@ func (g *Group) swapped(stat map[string]int64) int64 {
 	return max(0, slots-stat["swapcached"])
 }
 
-// overdraftLocked returns by how much a group with pages in swap would pass its limit with them in memory, and what it cannot give up there now.
-func (g *Group) overdraftLocked() (excess, resident int64) {
+// overdraftLocked returns by how much a group with pages in swap would pass limit with them in memory, and what it cannot give up there now.
+func (g *Group) overdraftLocked(limit int64) (excess, resident int64) {
 	if g.limits.Memory == 0 {
 		return 0, 0
 	}
-	limit := g.limits.Memory + g.limits.Extra + g.headroom
 	count := func() (usage, slots int64) { // These fail only as the group ends.
 		usage, _ = readNumber(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current"))
 		if g.paths.Memory == g.paths.Unified {
@@ -149,11 +148,14 @@ func (g *Group) overdraftLocked() (excess, resident int64) {
 	return max(0, resident-stat["zswap"]+swapped-limit), resident - stat["swapcached"]
 }
 
+func (g *Group) inForceLocked() int64 { return g.limits.Memory + g.limits.Extra + g.headroom }
+
 // sparedExcess returns by how much a group of version 2 may seem to be over its limit, before it is killed for that.
 func sparedExcess() int64 { return statLag + int64(runtime.NumCPU())*processorLag }
 
 // CheckFit returns an error if reading the group's pages back from swap would take it over its limit.
 // While its swap is open, it passes whatever [Group.EnforceLimit] spares: other pages then go out as those come in. So no group runs on unsaved.
+// A restore must then make room for [Resident.Overdraft].
 func (g *Group) CheckFit() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -161,7 +163,7 @@ func (g *Group) CheckFit() error {
 	if g.paths.Memory == g.paths.Unified && g.Swaps() {
 		spared = sparedExcess()
 	}
-	if excess, _ := g.overdraftLocked(); excess > spared {
+	if excess, _ := g.overdraftLocked(g.inForceLocked()); excess > spared {
 		return fmt.Errorf("with what it has in swap, it holds %d MiB more than its limit: raise its --memory", (excess-1)>>20+1)
 	}
 	return nil
@@ -175,7 +177,7 @@ func (g *Group) EnforceLimit() error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	excess, resident := g.overdraftLocked()
+	excess, resident := g.overdraftLocked(g.inForceLocked())
 	if excess <= sparedExcess() || resident <= statLag {
 		return nil
 	}

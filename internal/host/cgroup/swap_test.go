@@ -149,6 +149,24 @@ func TestOutgrowingTheLimitIsAKillOfItsOwnWithOrWithoutSwap(t *testing.T) {
 	}
 }
 
+func TestARaisedLimitMakesNoEarlierKillTheHosts(t *testing.T) {
+	h := newHolder(t, 64*mib)
+	first := h.WatchOOM()
+	defer first.Close()
+	if h.survives(200) {
+		t.Fatal("it holds 200 MiB")
+	}
+	if k, err := first.Look(time.Now()); err != nil || k.Own != 1 {
+		t.Fatalf("the kills are %+v, %v", k, err)
+	}
+	check(t, h.Resize(256*mib))
+	second := h.WatchOOM()
+	defer second.Close()
+	if k, err := second.Look(time.Now()); err != nil || k.Outside != 0 {
+		t.Errorf("the kills are %+v, %v", k, err)
+	}
+}
+
 func TestPagesInSwapCountAndComeBack(t *testing.T) {
 	needSwap(t)
 	h := newHolder(t, 64*mib)
@@ -217,5 +235,19 @@ func TestAGroupThatMaySwapIsEitherSavedOrKilled(t *testing.T) {
 		if killed := written != 0; err != nil || killed != (refusal != nil) || killed != (excess > sparedExcess()) {
 			t.Errorf("with %d bytes too many, its limit is enforced: %v, and a cut gets %v; %v", excess, killed, refusal, err)
 		}
+	}
+}
+
+func TestAnOverdraftThatIsSparedIsReported(t *testing.T) {
+	g := newMadeUpGroup(t, false)
+	g.limits.Memory = 96 * mib
+	g.swaps.Store(true)
+	g.set("memory.current", fmt.Sprint(60*mib))
+	g.set("memory.swap.current", fmt.Sprint(40*mib))
+	g.set("memory.stat", fmt.Sprintf("anon %d\nactive_anon %[1]d\n", 60*mib))
+	r, err := g.Resident()
+	check(t, err, g.CheckFit())
+	if r.Overdraft != 4*mib {
+		t.Errorf("with 100 MiB under a limit of 96, it has %+v", r)
 	}
 }
