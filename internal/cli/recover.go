@@ -298,8 +298,9 @@ func instancesOf(ctx context.Context, list func(context.Context) iter.Seq2[*v1.A
 		}
 		silence.Reset(listPatience)
 		in := rescue.Instance{Name: m.Name, Epoch: m.Epoch, Generation: m.Generation, Headless: m.GenerationUnknown}
-		// Usage comes from the instance itself. Without its head it gives the last generation that its worker has noted, if any.
-		if (m.State == "running" || m.State == "moving") && m.Usage != nil && (!in.Headless || in.Generation > 0) {
+		// Usage comes from the instance itself. Without its head it gives the generation that its worker has noted,
+		// as that does at the start and before each acknowledgment. So 0 means that it has none.
+		if (m.State == "running" || m.State == "moving") && m.Usage != nil {
 			in.Node = m.Node
 		}
 		known[m.Id] = in

@@ -29,3 +29,15 @@ func TestARecoveryWaitsForSlowControllersButNotForSilentOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedWorkersInstanceThatHasNeverCommittedCountsAsRunning(t *testing.T) {
+	known, err := instancesOf(t.Context(), func(context.Context) iter.Seq2[*v1.Actor, error] {
+		return func(yield func(*v1.Actor, error) bool) {
+			_ = yield(&v1.Actor{Id: "heard", State: "running", Node: "w", Epoch: 1, GenerationUnknown: true, Usage: &v1.Usage{}}, nil) &&
+				yield(&v1.Actor{Id: "unheard", State: "running", Node: "w", Epoch: 1, GenerationUnknown: true}, nil)
+		}
+	})
+	if err != nil || known["heard"].Node != "w" || known["unheard"].Node != "" {
+		t.Errorf("it knows %+v: %v", known, err)
+	}
+}
