@@ -78,6 +78,7 @@ type Authority struct {
 // NewAuthority creates the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
 	cert, key, err := sign(&x509.Certificate{
+		NotBefore:             time.Now().Add(-backdate),
 		Subject:               pkix.Name{CommonName: "Stet cluster " + rand.Text()[:8]},
 		NotAfter:              time.Now().Add(lifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -124,11 +125,17 @@ func (a *Authority) Issue(role Role, node string, hosts ...string) (*Identity, e
 
 // IssueUntil is [Authority.Issue] for any role, and for a certificate that expires at until.
 func (a *Authority) IssueUntil(role Role, node string, until time.Time, hosts ...string) (*Identity, error) {
+	return a.IssueAsOf(role, node, time.Now(), until, hosts...)
+}
+
+// IssueAsOf is [Authority.IssueUntil] for a certificate that a [RevocationList] takes to have been issued at that time.
+func (a *Authority) IssueAsOf(role Role, node string, issued, until time.Time, hosts ...string) (*Identity, error) {
 	if err := CheckNode(node); err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node, OrganizationalUnit: []string{string(role)}},
+		NotBefore:   issued.Add(-backdate),
 		NotAfter:    until,
 		DNSNames:    []string{role.ServerName()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -159,7 +166,6 @@ func sign(template *x509.Certificate, issuer *Authority) (*x509.Certificate, any
 	if err != nil {
 		return nil, nil, err
 	}
-	template.NotBefore = time.Now().Add(-backdate)
 	if issuer == nil {
 		issuer = &Authority{cert: template, key: key}
 	}

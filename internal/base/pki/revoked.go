@@ -235,8 +235,11 @@ func (id *Identity) CheckPeer(state *tls.ConnectionState) error {
 	if role == "" {
 		return nil
 	}
-	return id.check(role, node, issued(state.VerifiedChains[0][0]))
+	return id.check(role, node, PeerIssued(state))
 }
+
+// PeerIssued is [Identity.Issued] for the other end of a connection, which must have shown a certificate.
+func PeerIssued(state *tls.ConnectionState) time.Time { return issued(state.VerifiedChains[0][0]) }
 
 // Issued returns the time of the identity's certificate, as a [RevocationList] counts it.
 func (id *Identity) Issued() time.Time { return issued(id.pair.Leaf) }

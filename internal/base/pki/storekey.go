@@ -32,11 +32,14 @@ func NewStoreKey() StoreKey {
 }
 
 // ForWorker returns a key that is revoked with the worker's certificate, or k itself if its store knows no others.
-func (k StoreKey) ForWorker(node string) StoreKey {
+func (k StoreKey) ForWorker(node string) StoreKey { return k.ForWorkerAsOf(node, time.Now()) }
+
+// ForWorkerAsOf is [StoreKey.ForWorker] for a certificate that counts as issued at that time.
+func (k StoreKey) ForWorkerAsOf(node string, issued time.Time) StoreKey {
 	if !strings.HasPrefix(k.Access, derivable) {
 		return k
 	}
-	return k.derive(fmt.Sprintf("%s.%s.%d", k.Access, node, time.Now().Unix()))
+	return k.derive(fmt.Sprintf("%s.%s.%d", k.Access, node, issued.Unix()))
 }
 
 // ForController returns a key that is revoked with the controller's certificate, or k itself if controllers share that.

@@ -9,6 +9,8 @@ const (
 	HealthPath = "/healthz"
 	// RevokedPath is where a controller gives an egress node the revocations that it knows of.
 	RevokedPath = "/revoked"
+	// StoredQuery, at RevokedPath, has the controller first read the store's list of all but workers, or fail.
+	StoredQuery = "stored"
 	// ContentPath is where a controller reads and writes an actor's files as HTTP bodies.
 	ContentPath = "/stet.v1.FileService/Content"
 )

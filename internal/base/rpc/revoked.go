@@ -33,9 +33,18 @@ func WatchRevocations(ctx context.Context, id *pki.Identity, addresses []string)
 
 // AskRevocations returns all that one controller refuses.
 func AskRevocations(ctx context.Context, controllers *Controllers) (pki.RevocationList, error) {
+	return askRevocations(ctx, controllers, RevokedPath)
+}
+
+// AskStoredRevocations is [AskRevocations], but lacks no revocation of a holder other than a worker, even if that controller is cut off.
+func AskStoredRevocations(ctx context.Context, controllers *Controllers) (pki.RevocationList, error) {
+	return askRevocations(ctx, controllers, RevokedPath+"?"+StoredQuery)
+}
+
+func askRevocations(ctx context.Context, controllers *Controllers, path string) (pki.RevocationList, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, ControllersURL+RevokedPath, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, ControllersURL+path, nil)
 	if err != nil {
 		return nil, err
 	}

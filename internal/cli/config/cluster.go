@@ -141,6 +141,12 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	if err != nil {
 		return File{}, err
 	}
+	return c.Bundle(id, hosts...)
+}
+
+// Bundle is [Cluster.Issue] for an identity that the authority has made for those hosts.
+func (c *Cluster) Bundle(id *pki.Identity, hosts ...string) (File, error) {
+	role, name := id.Role, id.Node
 	if role.IsNode() && len(hosts) == 0 {
 		return File{}, fmt.Errorf("a %s needs a host: give the address by which other nodes reach it", role)
 	}
@@ -156,7 +162,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	if key := (pki.StoreKey{Access: f.S3AccessKey, Secret: f.S3SecretKey}); len(s.StorePeers) > 0 {
 		switch role {
 		case pki.Worker:
-			key = key.ForWorker(name)
+			key = key.ForWorkerAsOf(name, id.Issued())
 		case pki.Controller:
 			key = key.ForController(name)
 		case pki.Store:

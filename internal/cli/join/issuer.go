@@ -5,8 +5,10 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -83,11 +85,7 @@ func (s *Issuer) Serve(ctx context.Context, l net.Listener) (err error) {
 func (s *Issuer) serveBundle(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), answerTime)
 	defer cancel()
-	holder, err := s.identify(ctx, r)
-	var bundle config.File
-	if err == nil {
-		bundle, err = s.issue(holder)
-	}
+	holder, bundle, err := s.answer(ctx, r)
 	if err != nil {
 		status := http.StatusServiceUnavailable
 		if errors.Is(err, pki.ErrRevoked) {
@@ -101,6 +99,19 @@ func (s *Issuer) serveBundle(w http.ResponseWriter, r *http.Request) {
 	}
 	slog.Info("issued a bundle", "role", holder.Role, "node", holder.Name, "from", r.RemoteAddr)
 	_, _ = w.Write(bundle.Encode()) // The node asks again.
+}
+
+func (s *Issuer) answer(ctx context.Context, r *http.Request) (Holder, config.File, error) {
+	holder, err := s.identify(ctx, r)
+	if err != nil {
+		return holder, config.File{}, err
+	}
+	bundle, err := s.issue(holder, r.TLS)
+	if err != nil {
+		return holder, bundle, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	bundle.Zone = cmp.Or(holder.Zone, bundle.Zone)
+	return holder, bundle, nil
 }
 
 func (s *Issuer) identify(ctx context.Context, r *http.Request) (Holder, error) {
@@ -118,7 +129,11 @@ func (s *Issuer) identify(ctx context.Context, r *http.Request) (Holder, error) 
 	if expiry := r.TLS.VerifiedChains[0][0].NotAfter; time.Now().After(expiry) { // A connection can outlast it.
 		return Holder{}, fmt.Errorf("%w: the certificate of %s %s expired at %s", ErrRefused, role, name, expiry.Format(time.RFC3339))
 	}
-	revoked, err := rpc.AskRevocations(ctx, s.controllers)
+	ask := rpc.AskRevocations
+	if role == pki.Group { // The group's revocation would not end the new worker.
+		ask = rpc.AskStoredRevocations
+	}
+	revoked, err := ask(ctx, s.controllers)
 	if err != nil {
 		s.controllers.Rotate()
 		return Holder{}, fmt.Errorf("learn what is revoked: %w", err)
@@ -134,20 +149,19 @@ func (s *Issuer) identify(ctx context.Context, r *http.Request) (Holder, error) 
 	return Holder{Role: pki.Worker, Name: name, Hosts: []string{host}}, err
 }
 
-func (s *Issuer) issue(h Holder) (config.File, error) {
-	bundle, err := s.Cluster.Issue(h.Role, h.Name, h.Hosts...)
+// issue dates a worker's bundle like the certificate that has proved its holder, if one has. A revocation of the worker
+// then ends it, however late this issuer hears of that, and whatever its clock says.
+func (s *Issuer) issue(h Holder, proof *tls.ConnectionState) (config.File, error) {
+	if h.Role != pki.Worker {
+		return s.Cluster.Issue(h.Role, h.Name, h.Hosts...)
+	}
+	issued := time.Now()
+	if s.Review == nil {
+		issued = pki.PeerIssued(proof)
+	}
+	id, err := s.Cluster.Authority().IssueAsOf(h.Role, h.Name, issued, time.Now().Add(s.Lifetime), h.Hosts...)
 	if err != nil {
-		return bundle, fmt.Errorf("%w: %w", ErrRefused, err)
+		return config.File{}, err
 	}
-	if h.Zone != "" {
-		bundle.Zone = h.Zone
-	}
-	if h.Role == pki.Worker {
-		id, err := s.Cluster.Authority().IssueUntil(h.Role, h.Name, time.Now().Add(s.Lifetime), h.Hosts...)
-		if err != nil {
-			return bundle, err
-		}
-		bundle.Identity = string(id.PEM())
-	}
-	return bundle, nil
+	return s.Cluster.Bundle(id, h.Hosts...)
 }

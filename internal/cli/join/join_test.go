@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/revocation"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -37,6 +38,7 @@ type site struct {
 	t          *testing.T
 	cluster    *config.Cluster
 	controller *pki.Identity
+	store      *blobtest.Memory
 	leaderless atomic.Bool
 	issuer     string
 }
@@ -54,14 +56,14 @@ func serve(t *testing.T, run func(context.Context, net.Listener) error) string {
 }
 
 func newSite(t *testing.T, issuer Issuer) *site {
-	s := &site{t: t, cluster: must(config.NewCluster([]string{"c"}, []string{"s1", "s2", "s3"}))(t)}
+	s := &site{t: t, store: blobtest.NewMemory(), cluster: must(config.NewCluster([]string{"c"}, []string{"s1", "s2", "s3"}))(t)}
 	s.controller = must(s.cluster.Authority().Issue(pki.Controller, "c"))(t)
 	s.cluster.Shared.Controllers = []string{serve(t, func(ctx context.Context, l net.Listener) error {
 		return rpc.Serve(ctx, l, s.controller.ServerTLS(pki.Issuer), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.leaderless.Load() {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
-			revocation.Lists{Identity: s.controller}.ServeHTTP(w, r)
+			revocation.Lists{Store: s.store, Identity: s.controller}.ServeHTTP(w, r)
 		}))
 	})}
 	issuer.Cluster = s.cluster
@@ -194,6 +196,52 @@ func TestARevokedWorkerIsNotRenewedAndJoinsAnew(t *testing.T) {
 	}
 	if next := must(s.join(m))(t).Renewable.Node; next == name {
 		t.Errorf("it is %s again", name)
+	}
+}
+
+// The issuer's controller is cut off, and hears of the revocation only after the renewal.
+func TestARenewalOutrunsNoRevocation(t *testing.T) {
+	s := newSite(t, Issuer{Lifetime: time.Hour})
+	m := s.machine("spot")
+	_, revoked := pki.Revocation(pki.Worker, must(s.join(m))(t).Renewable.Node)
+	time.Sleep(time.Second) // A revocation counts in seconds.
+	s.store.SetFault(func(blobtest.Op, func() error) error { return errors.New("cut off") })
+	if err := m.renew(t.Context()); err != nil {
+		t.Fatalf("a renewal while the store is away: %v", err)
+	}
+	s.controller.Revoke(revoked)
+	bundle := must(s.join(m))(t)
+	keys := pki.WorkerKeys{Key: pki.StoreKey{Access: s.cluster.Shared.S3AccessKey, Secret: s.cluster.Shared.S3SecretKey}, Identity: s.controller}
+	if _, valid := keys.Secret(bundle.S3AccessKey); valid {
+		t.Error("its renewed key to the store is valid")
+	}
+	if err := m.renew(t.Context()); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("its renewed certificate is valid: %v", err)
+	}
+}
+
+// The issuer's clock is ahead of the leader's, by which the worker is revoked.
+func TestAnIssuersClockOutrunsNoRevocation(t *testing.T) {
+	s := newSite(t, Issuer{Lifetime: time.Hour})
+	m := s.machine("spot")
+	leaders := time.Now().Unix()
+	time.Sleep(time.Second)
+	s.controller.Revoke(pki.RevocationList{"worker/" + must(s.join(m))(t).Renewable.Node: leaders})
+	if err := m.renew(t.Context()); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("its certificate is valid: %v", err)
+	}
+}
+
+func TestAGroupThatOnlyTheStoreKnowsToBeRevokedAddsNoWorker(t *testing.T) {
+	s := newSite(t, Issuer{Lifetime: time.Hour})
+	m := s.machine("spot")
+	key, revoked := pki.Revocation(pki.Group, "spot")
+	leader := revocation.Lists{Store: s.store, Identity: must(s.cluster.Authority().Issue(pki.Controller, "leader"))(t)}
+	if err := leader.Add(t.Context(), key, revoked); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.join(m); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("its token has got %v", err)
 	}
 }
 

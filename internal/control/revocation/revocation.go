@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -67,6 +68,12 @@ func (l Lists) Watch(ctx context.Context, key string) {
 }
 
 // ServeHTTP gives them to the nodes that cannot read the store.
-func (l Lists) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+func (l Lists) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has(rpc.StoredQuery) {
+		if err := l.Add(r.Context(), pki.RevokedOthersKey, nil); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
 	_ = json.NewEncoder(w).Encode(l.Identity.Revoked()) // If the caller has left, it asks again.
 }
