@@ -164,14 +164,20 @@ func eachUpload(r *http.Request, write func(path string, contents io.Reader) err
 			return nil
 		} else if err != nil {
 			return invalid("the form is cut off, or has no field named file: %.200v", err)
-		} else if part.FormName() != "file" {
+		}
+		field, filename, err := parseDisposition(part.Header.Get("Content-Disposition"), options["boundary"])
+		if err != nil {
+			return err
+		} else if field != "file" {
 			continue
 		}
 		if count++; count > 1 && named != "" {
 			return invalid("the form has several files for the one path %.80q: only the first was written", named)
 		}
-		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition")) // FileName would drop the directories.
-		if err := write(cmp.Or(named, disposition["filename"]), part); err != nil {
+		if named == "" && isAmbiguous(filename, options["boundary"]) {
+			return invalid("a form cannot tell whether the name %.200q has an escape or a percent sign: write that file by itself", filename)
+		}
+		if err := write(cmp.Or(named, filename), part); err != nil {
 			return err
 		}
 	}
