@@ -185,6 +185,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Commands whose caller has gone](abandoned-commands.md)
 - [The packages: durable by default, and files as commands](sdks.md)
 - [File calls as typed operations](file-calls.md)
+- [A restart finishes copies and uploads from their records](records-of-intent.md)
 
 ## Tenants and credentials
 

@@ -147,7 +147,7 @@ func runCopy(ctx context.Context, c *client.Client, e client.Exec) error {
 	defer cancel(nil)
 	var complaint head
 	e.User, e.Stderr = "0:0", &complaint
-	e.Env = []string{"LC_ALL=C", "TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads these options.
+	e.Env = append(e.Env, "LC_ALL=C", "TAR_OPTIONS=--no-unquote") // Only GNU's tar unquotes names, and only it reads these options.
 	e.Interrupted = func(why string) { cancel(fmt.Errorf("%s: copy again", why)) }
 	code, err := c.Exec(ctx, e)
 	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code == 1 && onlyChanges.Match(complaint) && len(complaint) < headSize {

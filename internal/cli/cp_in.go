@@ -17,6 +17,7 @@ import (
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/archive"
+	"github.com/stet-run/stet/internal/host/fileop"
 )
 
 func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) error {
@@ -56,7 +57,8 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver("./" + plan.scripts()), Stdin: r, Durable: true})
+	record := "./" + plan.scripts()
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver(record), Env: []string{fileop.CopyEnv(record)}, Stdin: r, Durable: true})
 }
 
 // userOf returns as whom an actor's commands run. That is root if none can run as its image's user, as a copy may be meant to mend that.
@@ -90,6 +92,7 @@ func operand(name string) string { return shellescape.Quote("./" + name) }
 
 // A delivery brings a tree into an actor. What goes into a directory that exists is unpacked into a stage inside
 // that, and renamed once all has arrived. So a copy that breaks off changes nothing, nor does any change a directory's mode.
+// Once it renames, no hangup stops it, and after a restart the worker renames the rest.
 type delivery struct {
 	stage string
 	owner archive.Owner
@@ -129,13 +132,17 @@ func planDelivery(entries []archive.Entry, letters []byte) (*delivery, error) {
 	return d, nil
 }
 
-// scripts returns the directory for the two scripts. It lies beside a stage, as other places may be read-only.
+// scripts returns the directory for the two scripts, which is also the record of the copy. It lies beside a stage, as other places may be read-only.
 func (d *delivery) scripts() string { return path.Dir(d.entries[0].Name) + "-scripts" }
 
 func (d *delivery) write(w io.Writer) error {
 	const namesInACall = 100
-	undo, commit := new(strings.Builder), new(strings.Builder)
+	stages, undo, commit := new(strings.Builder), new(strings.Builder), new(strings.Builder)
+	begun := operand(path.Join(d.scripts(), fileop.CopyBegun))
+	fmt.Fprintln(undo, "rm -f", begun)
+	fmt.Fprintln(commit, "trap '' HUP INT TERM PIPE; : >"+begun, "|| exit")
 	for _, dir := range slices.Sorted(maps.Keys(d.moves)) {
+		fmt.Fprint(stages, "./", path.Join(dir, d.stage), "\x00")
 		fmt.Fprintln(undo, "rm -rf", operand(path.Join(dir, d.stage)))
 		for names := range slices.Chunk(d.moves[dir], namesInACall) {
 			commit.WriteString("mv -f")
@@ -150,6 +157,9 @@ func (d *delivery) write(w io.Writer) error {
 	// In braces, no line runs unless the script is whole.
 	addScript := func(name string, lines fmt.Stringer) error {
 		return p.AddText(d.scripts()+name, fmt.Sprint("{\n", lines, "}\n"))
+	}
+	if err := p.AddText(path.Join(d.scripts(), fileop.CopyStages), stages.String()); err != nil {
+		return err
 	}
 	if err := addScript("/undo", undo); err != nil {
 		return err

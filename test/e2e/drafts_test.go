@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,7 +23,7 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 	c.Run("exec", "a", "--", "sh", "-c", "mkdir tree; touch tree/kept")
 	var begun strings.Builder
 	p := archive.NewPacker(&begun)
-	must(t, p.AddText("scripts/undo", "rm -rf stage"))
+	must(t, p.AddText("scripts/"+fileop.CopyStages, "./stage\x00"))
 	must(t, p.AddText("stage/big", strings.Repeat("x", 4<<20)))
 	awaitFiles := func(want int) {
 		c.Eventually(func() error {
@@ -41,8 +43,11 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 	} {
 		ctx, leave := context.WithCancel(t.Context())
 		rest, end := io.Pipe()
-		for _, args := range [][]string{archive.Delivery("scripts"), fileop.Op{Kind: fileop.Write, Path: "upload"}.Args()} {
-			e := client.Exec{Actor: "a", Dir: "tree", Args: args, Stdin: io.MultiReader(strings.NewReader(begun.String()[:1<<20]), rest)}
+		for _, e := range []client.Exec{
+			{Args: archive.Delivery("scripts"), Env: []string{fileop.CopyEnv("scripts")}},
+			{Args: fileop.Op{Kind: fileop.Write, Path: "upload"}.Args()},
+		} {
+			e.Actor, e.Dir, e.Stdin = "a", "tree", io.MultiReader(strings.NewReader(begun.String()[:1<<20]), rest)
 			go c.Client().Exec(ctx, e) //nolint:errcheck // The restart ends it.
 		}
 		awaitFiles(4)
@@ -57,4 +62,55 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 		end.Close()
 	}
 	c.Run("exec", "a", "--", "test", "-e", "tree/kept")
+}
+
+// The actor's own mv renames the files of the first directory, and then waits for ever.
+func TestARestartFinishesACopyThatHasBegunToRename(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	const stallingMove = `#!/bin/sh
+[ ! -e /app/moved ] || { touch /app/stalled; exec sleep infinity; }
+touch /app/moved; exec /bin/mv "$@"`
+	tree := filepath.Join(t.TempDir(), "tree")
+	for _, name := range []string{"a/f", "b/f", "b/.g", "b/new/f"} {
+		must(t, os.MkdirAll(filepath.Dir(filepath.Join(tree, name)), 0o755))
+		must(t, os.WriteFile(filepath.Join(tree, name), []byte("new\n"), 0o644))
+	}
+	const program = `grep -r . tree | LC_ALL=C sort >found; find . -name '.stet*' >>found; /bin/mv found seen; rm -f end; until [ -e end ]; do sleep 0.05; done`
+	c.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sh", "-c", program)
+	await := func(script string) string {
+		return c.Run("exec", "a", "--", "sh", "-c", "until "+script+"; do sleep 0.05; done 2>/dev/null")
+	}
+	c.Run("exec", "a", "--", "sh", "-ec", `mkdir bin; echo "$0" >bin/mv; chmod +x bin/mv`, stallingMove)
+	for name, before := range map[string]func(){
+		"nothing": func() {},
+		"a hangup": func() {
+			listed, err := c.Client().Commands(t.Context(), "a")
+			must(t, err)
+			for _, command := range listed {
+				if strings.Contains(strings.Join(command.Args, " "), "tar -x") {
+					c.Run("command", "kill", "-s", "HUP", "a", command.Id)
+				}
+			}
+		},
+		"an exit": func() {
+			_, _ = c.Try("exec", "a", "--", "touch", "end") // The exit may cut it short.
+			c.Await("a", func(a localtest.Actor) bool { return a.State == "exited" })
+		},
+	} {
+		await("rm seen")
+		c.Run("exec", "a", "--", "sh", "-ec", "rm -rf tree moved stalled; mkdir -p tree/a tree/b; echo old | tee tree/a/f tree/b/f")
+		copied := make(chan struct{})
+		go func() {
+			defer close(copied)
+			_, _ = c.Try("cp", tree, "a:.") // The restart ends it.
+		}()
+		await("[ -e stalled ]")
+		before()
+		c.Run("restart", "a")
+		if seen := await("cat seen"); seen != "tree/a/f:new\ntree/b/.g:new\ntree/b/f:new\ntree/b/new/f:new\n" {
+			t.Errorf("after %s and a restart, the program began beside:\n%s", name, seen)
+		}
+		<-copied
+	}
 }

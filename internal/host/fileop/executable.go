@@ -48,7 +48,11 @@ func (e Executable) Close() {
 func (e Executable) Command(opArgs, userEnv []string) (args, env []string) {
 	// The runtime is to take few threads and little memory, and nothing that the user has meant for other programs.
 	env = []string{"GOMAXPROCS=1", "GOGC=25", "GOTRACEBACK=none", "GODEBUG=containermaxprocs=0,decoratemappings=0,disablethp=1"}
-	env = append(env, slices.DeleteFunc(slices.Clone(userEnv), func(entry string) bool { return !strings.HasPrefix(entry, "HOME=") })...)
+	for _, entry := range userEnv {
+		if name, _, _ := strings.Cut(entry, "="); name == "HOME" || name == program.TagVariable {
+			env = append(env, entry)
+		}
+	}
 	args = []string{program.Name}
 	if len(e) > 1 {
 		var loaded []string

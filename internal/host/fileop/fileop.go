@@ -38,8 +38,9 @@ const (
 	Rename Kind = "rename"
 	// Remove removes a file, or a directory with all in it.
 	Remove Kind = "remove"
-	// discard removes the drafts for a path of the process whose pid is the argument. A plus sign says that it ran until the restart.
-	discard Kind = "discard"
+	// These end a change that was interrupted. Their argument is its pid, after a plus sign if it ran until the restart.
+	// discard is for a Write or a Rename to the path, finishMany for a WriteMany, and finishCopy for the copy with that record.
+	discard, finishMany, finishCopy Kind = "discard", "finish-many", "finish-copy"
 )
 
 // Changes reports whether an operation of this kind changes the actor.
@@ -55,19 +56,6 @@ type Op struct {
 
 // Args returns the command that makes the operation.
 func (op Op) Args() []string { return []string{Path, string(op.Kind), op.Path, op.Arg} }
-
-// UndoOf returns the command that removes the draft of an operation that was killed, once that one's pid is added to it.
-// It returns nil for args that make none.
-func UndoOf(args []string) []string {
-	switch {
-	case len(args) != len(Op{}.Args()) || args[0] != Path:
-	case Kind(args[1]) == Write:
-		return []string{Path, string(discard), args[2]}
-	case Kind(args[1]) == Rename:
-		return []string{Path, string(discard), args[3]}
-	}
-	return nil
-}
 
 // NeedsDir reports whether a path of the operation begins in the working directory.
 func (op Op) NeedsDir() bool {

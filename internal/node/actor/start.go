@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -103,14 +104,14 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	built := time.Now()
 	if how.Start != restore.Processes {
 		var cmd engine.Command
-		var undos []command.Spec
+		var finishers []command.Spec
 		if how.Start == restore.Restart {
-			cmd, undos, err = b.restart(ctx, saved, from, plan.Head.CommandOf(from.Generation))
+			cmd, finishers, err = b.restart(ctx, saved, from, plan.Head.CommandOf(from.Generation))
 		} else {
 			cmd, err = b.seed(ctx)
 		}
 		in.begin = func(ctx context.Context, head heads.Head, _ heads.Kept) error {
-			return in.launch(ctx, cmd, undos, head)
+			return in.launch(ctx, cmd, finishers, head)
 		}
 		return err
 	}
@@ -138,21 +139,25 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	return b.inheritCommands(from)
 }
 
-// removeDrafts waits for that, as it also finishes a write in place, and so that no later upload is given the pid by which a draft is named.
-// A copy's script is the actor's own, and may never end.
-func (in *Instance) removeDrafts(ctx context.Context, undos []command.Spec) {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
-	defer cancel()
-	for _, undo := range undos {
-		if err := in.commands.RunUnseen(ctx, undo); err != nil {
-			slog.Warn("the drafts of a copy or an upload may be left", "actor", in.record.Spec.Name, "error", err)
+// finishChanges completes or discards the copies and uploads that a restart has cut short. Nothing else may touch the files
+// meanwhile, so it waits for as long as that takes. A change that cannot be finished does not keep the actor from starting.
+func (in *Instance) finishChanges(ctx context.Context, finishers []command.Spec) error {
+	for _, finisher := range finishers {
+		err := in.commands.Finish(ctx, finisher)
+		if stop := cmp.Or(context.Cause(ctx), in.volume.Err()); stop != nil {
+			return stop
+		} else if err != nil {
+			slog.Warn("cannot finish a copy or an upload that a restart has cut short", "actor", in.record.Spec.Name, "error", err)
 		}
 	}
+	return nil
 }
 
-// launch starts the actor's program. After a restart it first removes what that has cut short.
-func (in *Instance) launch(ctx context.Context, cmd engine.Command, undos []command.Spec, head heads.Head) error {
-	in.removeDrafts(ctx, undos)
+// launch starts the actor's program. After a restart it first finishes what that has cut short.
+func (in *Instance) launch(ctx context.Context, cmd engine.Command, finishers []command.Spec, head heads.Head) error {
+	if err := in.finishChanges(ctx, finishers); err != nil {
+		return err
+	}
 	var err error
 	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.InitAlone || !spec.IsNoProgram(cmd.Args) {
 		_, err = in.tree.Spawn(ctx, mainSession, cmd)

@@ -77,8 +77,8 @@ type Info struct {
 	Due time.Duration `cbor:",omitempty"`
 	// Digest is that of its Spec, unless an earlier release has started it.
 	Digest []byte `cbor:",omitempty"`
-	// Undo is set if it makes drafts.
-	Undo *Undo `cbor:",omitempty"`
+	// Intent is set if it stages a change to files.
+	Intent *Intent `cbor:"Undo,omitempty"`
 }
 
 // A note is a command's state at one place of its log.

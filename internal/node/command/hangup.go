@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"syscall"
@@ -21,10 +22,26 @@ const (
 )
 
 // HangUp does to a command what the loss of a terminal would, and forgets it.
+// One with an [Intent] may be past calling off, and stays until it has ended, so that a restart still finishes its change.
 func (s *Set) HangUp(c *Command) error {
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	return s.hangUpLocked(c)
+	if _, exit := c.Status(); c.Intent == nil || exit != nil || s.Get(c.ID) != c {
+		return s.hangUpLocked(c)
+	}
+	if err := c.awaitThaw(); err != nil {
+		return err
+	}
+	if err := cmp.Or(c.Signal(syscall.SIGHUP), c.Signal(syscall.SIGCONT)); err != nil {
+		return err
+	}
+	go func() {
+		if c.await(c.ctx, func() bool { return c.now.Exit != nil }) == nil {
+			c.mu.Unlock()
+			_ = s.Remove(c) // Otherwise it is dropped when old.
+		}
+	}()
+	return nil
 }
 
 func (s *Set) hangUpLocked(c *Command) error {

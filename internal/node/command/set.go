@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/fileop"
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -225,7 +226,7 @@ func (s *Set) announce(spec Spec) (*Command, error) {
 		now := s.config.Clock()
 		info.Due = now + min(spec.Timeout, math.MaxInt64-now)
 	}
-	info.Undo = undoOf(spec)
+	info.Intent = intentOf(spec)
 	if spec.Args != nil {
 		info.Digest = spec.digest()
 	}
@@ -356,6 +357,9 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	c, err := s.announce(spec)
 	if err != nil {
 		return nil, err
+	}
+	if c.Intent != nil {
+		spec.Env = append(slices.Clone(spec.Env), fileop.TagEnv(c.Intent.Tag))
 	}
 	p, err := s.config.Spawn(s.ctx, spec)
 	if err != nil {

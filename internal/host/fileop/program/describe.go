@@ -83,8 +83,10 @@ func (d *description) putFile(name, path string, st *syscall.Stat_t) {
 }
 
 // readAccounts returns /etc/passwd or /etc/group, as far as it can be read.
-func readAccounts(path string) []byte {
-	const most = 4 << 20
+func readAccounts(path string) []byte { return readRegular(path, 4<<20) }
+
+// readRegular returns the start of a regular file, or nil.
+func readRegular(path string, most int64) []byte {
 	st, err := find(syscall.Stat, path)
 	if err != nil || !is(st, syscall.S_IFREG) {
 		return nil

@@ -70,26 +70,6 @@ func temporaryOf(pid int, path string, n int) string {
 	return dir + ".stet-write-" + strconv.Itoa(pid+n<<pidBits)
 }
 
-// discard removes what a process that has ended has made beside path, as a rename does, or beside where that leads, as a write does.
-// If nothing has run since, it first finishes that one's write in place.
-func discard(path string, pid int, fresh bool) error {
-	target, err := follow(path)
-	for _, beside := range []string{trimSlashes(path), target} {
-		for n := 0; err == nil; n++ {
-			draft := temporaryOf(pid, beside, n)
-			if _, missing := find(syscall.Lstat, draft); missing != nil {
-				break
-			}
-			if fresh {
-				finish(target, draft)
-			}
-			_ = syscall.Unlink(draft + whole) // Few have that name.
-			err = removeEntry(atWorkingDir, draft, 0)
-		}
-	}
-	return err
-}
-
 func writeAll(fd int, p []byte) error {
 	for len(p) > 0 {
 		n, err := syscall.Write(fd, p)

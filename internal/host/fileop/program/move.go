@@ -80,13 +80,19 @@ func move(givenFrom, givenTo string) error {
 		taken = err == nil
 	}
 	err := (&copier{linked: map[inode]string{}}).copy(from, spare, 0)
+	record := recordBeside(to, fromRecord)
+	if err == nil {
+		err = syscall.Symlink(from, record)
+	}
 	if err == nil {
 		err = syscall.Rename(spare, to)
 	}
 	if err != nil {
-		_ = removeEntry(atWorkingDir, spare, 0) // The first failure says more.
+		_ = syscall.Unlink(record) // The first failure says more.
+		_ = removeEntry(atWorkingDir, spare, 0)
 		return err
 	}
+	defer syscall.Unlink(record) //nolint:errcheck // It has just been made.
 	return removeEntry(atWorkingDir, from, 0)
 }
 

@@ -1,6 +1,10 @@
 package program
 
-import "syscall"
+import (
+	"cmp"
+	"os"
+	"syscall"
+)
 
 // InPlace is the word that begins the argument of a write which is to keep the file's inode.
 // It has the form of an attribute that is no metadata, so that an older worker still makes the write.
@@ -8,7 +12,7 @@ const InPlace = "user.stet-in-place= "
 
 // overwrite copies a whole new file into the one at path, for those who have that open or under another name.
 // It begins only if no download is under way, and once it has locked that file and reserved the room.
-// Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [finish].
+// Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [finishOverwrite].
 func overwrite(path, filled, attributes string) (done bool) {
 	st, err := find(syscall.Stat, filled)
 	from, to, c := -1, -1, claim{root: -1}
@@ -44,20 +48,53 @@ func overwrite(path, filled, attributes string) (done bool) {
 		return false
 	}
 	defer syscall.Unlink(filled + whole) //nolint:errcheck // It has just been made.
+	// The record is a hard link, since another file may take the name meanwhile. A mounted file can have none, nor be replaced.
+	record := recordBeside(path, intoRecord)
+	if _, name := split(path); syscall.Link(path, record) != nil && syscall.Symlink(name, record) != nil {
+		return false
+	}
+	defer syscall.Unlink(record) //nolint:errcheck // As above.
 	return pour(from, to, st.Size) == nil && syscall.Ftruncate(to, st.Size) == nil
 }
 
 const whole = "-whole"
 
-// finish completes the overwrite of path from a draft, if the end of all processes has interrupted that.
-func finish(path, draft string) {
-	st, err := find(syscall.Lstat, draft+whole)
-	if err != nil {
-		return
+// finishOverwrite completes an overwrite from its whole draft, if that had begun. No process has the file open any more.
+func finishOverwrite(path, draft string) error {
+	record, ownNames := recordBeside(path, intoRecord), uint64(2)
+	if os.Getenv(TagVariable) == "" { // The draft's second name was all the record that release 7 kept.
+		record, ownNames = path, 1
 	}
-	from, _ := syscall.Open(draft+whole, syscall.O_RDONLY|syscall.O_NOFOLLOW, 0) // The copy shows any failure.
-	to, _ := syscall.Open(path, syscall.O_WRONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-	if pour(from, to, st.Size) != nil || syscall.Ftruncate(to, st.Size) != nil {
-		_ = syscall.Rename(draft+whole, path) // Nothing else is left to try.
+	source, noDraft := find(syscall.Lstat, draft)
+	file, noRecord := find(syscall.Stat, record)
+	if noDraft != nil || noRecord != nil || !is(source, syscall.S_IFREG) || !is(file, syscall.S_IFREG) {
+		return nil //nolint:nilerr // The file is untouched, or whole.
 	}
+	atPath, err := find(syscall.Stat, path)
+	named := err == nil && same(file, atPath)
+	// Unless the file has other names or another owner, a rename does as well. It reads nothing, and the draft may be far away.
+	if named && file.Nlink == ownNames && file.Uid == source.Uid && file.Gid == source.Gid && syscall.Rename(draft, path) == nil {
+		return nil
+	}
+	if !named && file.Nlink == 1 { // It has been replaced or removed, and only the record leads to it.
+		return nil
+	}
+	if err = copyOver(draft, record, source.Size); err != nil && named {
+		err = syscall.Rename(draft, path)
+	}
+	return err
+}
+
+func copyOver(source, path string, size int64) error {
+	from, unread := syscall.Open(source, syscall.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	to, unwritten := syscall.Open(path, syscall.O_WRONLY, 0)
+	defer syscall.Close(from)
+	defer syscall.Close(to)
+	if err := cmp.Or(unread, unwritten); err != nil {
+		return err
+	}
+	if err := pour(from, to, size); err != nil {
+		return err
+	}
+	return syscall.Ftruncate(to, size)
 }

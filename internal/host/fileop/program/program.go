@@ -73,12 +73,8 @@ func run(kind, path, arg string) (err error) {
 		return makeDirs(path, unchanged)
 	case "remove":
 		return remove(path)
-	case "discard":
-		pid, err := strconv.Atoi(arg)
-		if err != nil {
-			return syscall.EINVAL
-		}
-		return discard(path, pid, hasPrefix(arg, "+"))
+	case "discard", "finish-many", "finish-copy":
+		return finish(kind, path, arg)
 	case "rename":
 		if arg, err = expand(arg); err != nil {
 			return err
@@ -86,6 +82,20 @@ func run(kind, path, arg string) (err error) {
 		return rename(path, arg)
 	}
 	return syscall.ENOSYS
+}
+
+func finish(kind, path, arg string) error {
+	pid, err := strconv.Atoi(arg)
+	p := interrupted{pid, hasPrefix(arg, "+")}
+	switch {
+	case err != nil:
+		return syscall.EINVAL
+	case kind == "finish-many":
+		return p.finishMany()
+	case kind == "finish-copy":
+		return p.finishCopy(path)
+	}
+	return p.finishAt(path)
 }
 
 // expand returns the bytes that a caller's path stands for, with the user's home in place of a leading ~.

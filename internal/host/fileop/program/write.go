@@ -2,6 +2,7 @@ package program
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -22,10 +23,8 @@ func makeDirs(path string, to owner) error {
 			} else if !is(st, syscall.S_IFDIR) {
 				return syscall.ENOTDIR
 			}
-		} else if to != unchanged {
-			if err := syscall.Lchown(path[:end], to.uid, to.gid); err != nil {
-				return err
-			}
+		} else if err := to.give(path[:end]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -126,16 +125,14 @@ func (f *filling) write(path, attributes string, to owner, contents func(fd int)
 	if err = contents(fd); err == nil {
 		err = complete(fd, path, attributes, old)
 	}
-	return f.end(func() (err error) {
+	if err == nil {
+		err = to.give(f.path)
+	}
+	return f.end(func() error {
 		if inPlace && overwrite(path, f.path, attributes) {
-			err = syscall.Unlink(f.path)
-		} else {
-			err = syscall.Rename(f.path, path)
+			return cmp.Or(to.give(path), syscall.Unlink(f.path))
 		}
-		if err == nil && to != unchanged {
-			err = syscall.Lchown(path, to.uid, to.gid)
-		}
-		return err
+		return syscall.Rename(f.path, path)
 	}, err)
 }
 
