@@ -30,9 +30,9 @@ type Result struct {
 	Truncated bool
 }
 
-// RunCommand runs a command to its end, again if a failover undoes its start but not if a rollback does, and collects
-// its output. It also passes each event to watch, if that is not nil. Set req.Durable
-// so that no later failover undoes the command.
+// RunCommand runs a command to its end, and collects its output. It also passes each event to watch, if that is not nil.
+// If a failover undoes the start and nothing that had returned before, it runs the command again, but not after a rollback.
+// Set req.Durable so that it runs again after any failover, and so that no later one undoes it.
 func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, watch func(*v1.CommandEvent)) (r Result, err error) {
 	req = identified(proto.CloneOf(req))
 	if req.Id == "" {

@@ -186,6 +186,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [The packages: durable by default, and files as commands](sdks.md)
 - [File calls as typed operations](file-calls.md)
 - [A restart finishes copies and uploads from their records](records-of-intent.md)
+- [When a command starts again](starting-a-command-again.md)
 
 ## Tenants and credentials
 

@@ -22,15 +22,7 @@ func TestAnExecThatIsRepeatedWithoutACursorGetsTheSameOutput(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2")
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
-	file, err := config.Load(filepath.Join(c.Dir, config.AdminFile))
-	must(t, err)
-	settings, err := file.Client()
-	must(t, err)
-	identity, err := pki.Parse(settings.Identity)
-	must(t, err)
-	controllers, err := rpc.NewControllers(identity, settings.Controllers)
-	must(t, err)
-	defer controllers.Close()
+	controllers := controllersOf(t, c)
 	// attempt reads until it has so many bytes or the exit code, and confirms nothing.
 	attempt := func(start *v1.ExecStart, enough int) (out string) {
 		ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
@@ -113,4 +105,18 @@ func TestTheExecVerbFailsIfItsOutputIsTakenBack(t *testing.T) {
 		t.Fatal("it has succeeded")
 	}
 	complaint.await(c, "ended with code 0")
+}
+
+// controllersOf returns an admin's connection, for calls that no client repeats or follows.
+func controllersOf(t *testing.T, c *localtest.Cluster) *rpc.Controllers {
+	file, err := config.Load(filepath.Join(c.Dir, config.AdminFile))
+	must(t, err)
+	settings, err := file.Client()
+	must(t, err)
+	identity, err := pki.Parse(settings.Identity)
+	must(t, err)
+	controllers, err := rpc.NewControllers(identity, settings.Controllers)
+	must(t, err)
+	t.Cleanup(func() { controllers.Close() })
+	return controllers
 }

@@ -200,7 +200,7 @@ func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.Att
 
 // follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
 // It waits out a suspension if patient says so, which is told whether the reader has been attached.
-// A command that a failover has undone is started again, and so is one that a rollback has, unless it changes something.
+// A command that changes nothing is started again if it was undone. For any other its worker decides that.
 func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, changes bool, send func(*v1.CommandEvent) error, patient func(attached bool) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -65,7 +65,7 @@ type Info struct {
 	Args            []string
 	Pid             int
 	TTY, Background bool
-	// Started is in Unix nanoseconds.
+	// Started is in Unix nanoseconds, and right to a millisecond. The rest is from [tally.stamp].
 	Started int64
 	// Request is the hash of the request id that started it, if one did.
 	Request []byte `cbor:",omitempty"`
@@ -295,6 +295,7 @@ func (c *Command) keep() {
 		c.check(err)
 		return
 	}
+	c.set.withTally(func(t *tally) { t.count(c.Info) }) // Before any caller can have the exit code.
 	c.mu.Lock()
 	c.now.Exit = &code
 	c.noteLocked()

@@ -51,6 +51,10 @@ package command
 //   - A command that began after the restored generation gives not_found, also if an earlier command with its name is back.
 //     After a failover, but no rollback, RunCommand and the packages' run start it again. So does exec, unless it has a
 //     terminal, or has passed on output or a signal.
+//   - Unless the call is durable, it fails instead if, between the cut and its start, any command has ended, been removed or
+//     begun in the background, or a file call has changed something. It also fails if it does not give the command's started,
+//     as the packages do not once they have lost their controller, or if a worker of release 7 had started the command.
+//     A file call that only reads is always repeated.
 //
 // With Interrupted to call, the Go client's Exec fails after a gap only if Unbroken is set.
 //

@@ -55,10 +55,8 @@ type Spec struct {
 	Timeout time.Duration
 	// Request, if not empty, is a request id. Of the specs with the same, one is run.
 	Request string
-	// Undone says that a rollback has come since the request was served. Its command may be found, but is not run again.
-	Undone bool
-	// Seen, if not 0, is an epoch in which the caller has had the command. Only in a later one can it have been undone.
-	Seen uint64
+	// Again is set if the caller has had the command. That may be found, but starts a second time only where a failover allows it.
+	Again *Again
 }
 
 // Config describes the commands of one instance of an actor.
@@ -91,6 +89,9 @@ type Set struct {
 	marks    map[*Command]outlog.Mark // of the open cut
 	past     *outlog.Log              // nil while it is empty
 	pastMark *outlog.Mark
+	tally    tally
+	// cutTally and savedTally are its pages in the open cut and the last committed one.
+	cutTally, savedTally []byte
 	// dropped says that a command has been removed since the last cut.
 	dropped bool
 	closed  bool
@@ -98,7 +99,9 @@ type Set struct {
 
 // NewSet returns an empty set, which works until ctx ends.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, holds: newHolds(), commands: map[string]*Command{}}
+	s := &Set{config: config, ctx: ctx, patience: 15 * time.Second, holds: newHolds(), commands: map[string]*Command{}}
+	s.tally.begin(config.Epoch)
+	return s
 }
 
 // Saved is a generation.
@@ -116,6 +119,8 @@ func (s *Set) Load(ctx context.Context, saved Saved) error {
 			group.Go(func() error { return s.open(ctx, filepath.Base(name), saved.Space(space)) })
 		} else if space == pastSpace {
 			group.Go(func() error { return s.loadPast(ctx, saved.Space(space)) })
+		} else if space == tallySpace {
+			group.Go(func() error { return s.loadTally(ctx, saved.Space(space)) })
 		}
 	}
 	return group.Wait()
@@ -123,6 +128,7 @@ func (s *Set) Load(ctx context.Context, saved Saved) error {
 
 // Recover takes in the commands that an earlier worker has left. Call [Set.Adopt] next.
 func (s *Set) Recover() error {
+	s.withTally((*tally).forget)
 	entries, err := os.ReadDir(s.config.Dir)
 	for _, e := range entries {
 		if e.Name() == pastName {
@@ -176,6 +182,7 @@ func (s *Set) add(c *Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.commands[c.ID] = c
+	s.tally.Now.Started = max(s.tally.Now.Started, c.Started)
 }
 
 // Adopt joins the commands to their processes, and begins to keep their output.
@@ -220,7 +227,8 @@ func (s *Set) DropEnded() {
 
 // announce makes the log of a command that is about to be started, so that the next worker knows it if this one is killed.
 func (s *Set) announce(spec Spec) (*Command, error) {
-	info := Info{ID: spec.ID, Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
+	info := Info{ID: spec.ID, Background: spec.Background, Request: hashRequest(spec.Request)}
+	s.withTally(func(t *tally) { info.Started = t.stamp(time.Now(), spec.Background) })
 	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
 	if info.AllOutput = spec.AllOutput; spec.Timeout > 0 {
 		now := s.config.Clock()
@@ -300,12 +308,6 @@ func (c *Command) run() {
 // ErrTaken means that an ID belongs to a command that cannot stand for the one asked for.
 var ErrTaken = errors.New("the session is taken")
 
-// ErrUndone refuses to run a command again that a rollback has undone.
-var ErrUndone = errors.New("a rollback has undone the command, and it was not run again")
-
-// ErrStranger refuses to run a command that its caller has had from another actor.
-var ErrStranger = errors.New("the command was not run again, since this actor has never had it: an earlier actor of that name may have been removed")
-
 // Serves reports whether that request has started the command.
 func (c *Command) Serves(request string) bool {
 	return request != "" && bytes.Equal(c.Request, hashRequest(request))
@@ -345,11 +347,12 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {
 		return c, err
 	}
-	if spec.Undone {
-		return nil, ErrUndone
-	}
-	if spec.Seen >= s.config.Epoch && spec.Seen != 0 {
-		return nil, ErrStranger
+	if spec.Again != nil {
+		var refusal error
+		s.withTally(func(t *tally) { refusal = t.judge(*spec.Again) })
+		if refusal != nil {
+			return nil, refusal
+		}
 	}
 	if err := s.makeRoomLocked(); err != nil {
 		return nil, err
@@ -368,6 +371,9 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 		return nil, errors.Join(err, c.removeFiles())
 	}
 	c.join(p)
+	if c.Background {
+		s.withTally(func(t *tally) { t.count(c.Info) })
+	}
 	c.run()
 	return c, nil
 }
@@ -479,6 +485,9 @@ func (s *Set) drop(c *Command) bool {
 	}
 	delete(s.commands, c.ID)
 	s.dropped = true
+	if _, exit := c.Status(); exit == nil {
+		s.tally.count(c.Info)
+	}
 	if err := errors.Join(s.rememberLocked(c), c.removeFiles()); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
@@ -498,6 +507,7 @@ func (s *Set) Mark(moment save.Moment, last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.marks, s.dropped = make(map[*Command]outlog.Mark, len(s.commands)), false
+	s.cutTally = s.tally.encode()
 	if s.past != nil {
 		s.pastMark = new(s.past.Mark())
 	}
@@ -535,6 +545,9 @@ func (s *Set) Changes() (changes []page.Change) {
 	if s.pastMark != nil {
 		changes = append(changes, s.pastMark.Change(pastSpace))
 	}
+	if s.cutTally != nil {
+		changes = append(changes, tallyChange(s.savedTally, s.cutTally))
+	}
 	return changes
 }
 
@@ -558,7 +571,12 @@ func (s *Set) Settle(committed bool) {
 	if committed && s.pastMark != nil {
 		s.pastMark.Committed()
 	}
-	s.marks, s.pastMark = nil, nil
+	if committed {
+		s.savedTally = s.cutTally
+	} else if s.cutTally != nil { // The store may have lost its page.
+		s.savedTally = nil
+	}
+	s.marks, s.pastMark, s.cutTally = nil, nil, nil
 }
 
 // Close lets go of the logs, after the set's context has ended.

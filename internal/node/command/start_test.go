@@ -3,7 +3,6 @@ package command
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 )
@@ -48,19 +47,5 @@ func TestAStartIsRepeatedRightlyWhereverItsWorkerWasKilled(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestACommandIsStartedAgainOnlyInALaterEpoch(t *testing.T) {
-	set := sleepers(t.Context(), t, t.TempDir())
-	set.config.Epoch = 2
-	for seen, want := range []error{nil, nil, ErrStranger, ErrStranger} {
-		id := fmt.Sprint("s", seen)
-		if _, err := set.Start(Spec{ID: id, Args: []string{"x"}, Request: id, Seen: uint64(seen)}); !errors.Is(err, want) {
-			t.Errorf("a command that was seen in epoch %d gave %v in epoch 2", seen, err)
-		}
-	}
-	if _, err := set.Start(Spec{ID: "s0", Args: []string{"x"}, Request: "s0", Seen: 2}); err != nil {
-		t.Errorf("one that is there gave %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/host/fileop"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 const (
@@ -40,7 +42,7 @@ const (
 type commandService struct{ *worker }
 
 // startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
-// Unless seen is 0 the caller has had the command in that epoch, and a rollback since then bars another start.
+// Unless seen is 0 the caller has had the command in that epoch, and it starts again only as [command.Again] allows.
 func (r *running) startCommand(req *v1.StartCommandRequest, background bool, seen uint64) (*running, *command.Command, error) {
 	if !r.live() {
 		return nil, nil, errGone
@@ -60,7 +62,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Login, s.Ephemeral, s.AllOutput, s.Timeout = req.Login, req.Ephemeral, req.AllOutput, req.Timeout.AsDuration()
-	s.Seen, s.Undone = seen, seen != 0 && r.rolledBack(seen)
+	if seen != 0 {
+		s.Again = r.describeAgain(req, seen)
+	}
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
@@ -71,7 +75,10 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		refusal.Meta().Set(wire.RolledBack, "yes")
 		return nil, nil, refusal
 	}
-	if errors.Is(err, command.ErrStranger) {
+	if errors.Is(err, command.ErrLostEarlier) && req.Args[0] == fileop.Path { // For a file call, not_found is about its file.
+		return nil, nil, connect.NewError(connect.CodeAborted, err)
+	}
+	if errors.Is(err, command.ErrStranger) || errors.Is(err, command.ErrNotUndone) || errors.Is(err, command.ErrLostEarlier) {
 		return nil, nil, connect.NewError(connect.CodeNotFound, err)
 	}
 	if err == nil && !c.Serves(req.RequestId) && !isMeant(c, req.Started) {
@@ -96,6 +103,16 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		return nil, nil, r.explain(connect.CodeInvalidArgument, err)
 	}
 	return r, c, nil
+}
+
+// describeAgain needs the instance's losses.
+func (r *running) describeAgain(req *v1.StartCommandRequest, seen uint64) *command.Again {
+	again := &command.Again{Seen: seen, RolledBack: r.rolledBack(seen), Durable: req.Durable || r.held}
+	again.FailedOver = slices.ContainsFunc(*r.losses.Load(), func(l heads.Loss) bool { return !l.Requested() && l.Epoch >= seen })
+	if req.Started != nil {
+		again.Started = req.Started.AsTime().UnixNano()
+	}
+	return again
 }
 
 // rolledBack reports whether a user's rollback may have ended that epoch or a later one.

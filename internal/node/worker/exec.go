@@ -100,9 +100,9 @@ func startOf(start *v1.ExecStart, args []string) *v1.StartCommandRequest {
 // startAgain starts a command that its caller has had in the epoch seen, if a failover has undone it.
 func (w commandService) startAgain(start *v1.ExecStart, seen uint64) (*running, *command.Command, error) {
 	req := startOf(start, start.Again)
-	req.Started = start.Started
+	req.Started, req.Durable = start.Started, start.Durable
 	r, c, err := w.find(start.Name).startCommand(req, false, seen)
-	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeAlreadyExists {
+	if connect.CodeOf(err) == connect.CodeAlreadyExists {
 		err = errNoSession(start.Session)
 	}
 	return r, c, err
