@@ -143,3 +143,15 @@ func TestAHugeSparseFileIsRefusedByName(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnArchivesOwnTopLeavesItsDestinationAsItIs(t *testing.T) {
+	root := t.TempDir()
+	must(t, errors.Join(os.Mkdir(root+"/tmp", 0o755), syscall.Chmod(root+"/tmp", 0o1777)))
+	archive := streamOf("inner", false, "./", "./f").String()
+	for dest, want := range map[string]string{"/tmp": "1777 0:0", "/new": "755 5:5"} {
+		must(t, Op{Kind: Copy, Dest: dest, Owner: "5"}.run(tree(root), streamOf(archive, true, "a.tar"), nil))
+		if got := describe(root, false); got[dest] != want || got[dest+"/f"] != "644 5:5 inner x1" {
+			t.Errorf("%s is %q, and its file %q", dest, got[dest], got[dest+"/f"])
+		}
+	}
+}

@@ -28,6 +28,8 @@ type unpacker struct {
 	mode  *uint32
 	// single is [Op.Single].
 	single bool
+	// keepTop leaves the destination itself as it is.
+	keepTop bool
 }
 
 func (u *unpacker) unpack(in io.Reader, dest string) error {
@@ -48,13 +50,16 @@ func (u *unpacker) unpack(in io.Reader, dest string) error {
 		if h.PAXRecords[UnpackRecord] != "" {
 			var isArchive bool
 			if content, isArchive, err = sniff(r); err == nil && isArchive {
-				err = (&unpacker{owner: u.owner, mode: u.mode}).unpack(content, dest)
+				err = (&unpacker{owner: u.owner, mode: u.mode, keepTop: true}).unpack(content, dest)
 			}
 			if err != nil {
 				return fmt.Errorf("unpack %q: %w", h.Name, err)
 			} else if isArchive {
 				continue
 			}
+		}
+		if u.keepTop && at == dest { // An archive's "./" is the directory in which it was made, and says nothing of this one.
+			continue
 		}
 		if u.single && !isDir(dest) {
 			at = dest
