@@ -92,7 +92,7 @@ func (a *app) templateBuild() *cobra.Command {
 		file           string
 		memory, disk   config.Size
 		checked        recipe.Recipe
-		ignore         recipe.Ignore
+		ignore         *recipe.Ignore
 	)
 	cmd := &cobra.Command{
 		Use: "build -t NAME[:TAG] [flags] DIR", Short: "Build a Dockerfile into a template", Args: arguments(1, 1),
@@ -212,10 +212,15 @@ func (a *app) addBase(ctx context.Context, c *client.Client, req *v1.BuildReques
 }
 
 // packContext writes the files of a directory that ignore does not hide.
-func packContext(w io.Writer, dir string, ignore recipe.Ignore) error {
+func packContext(w io.Writer, dir string, ignore *recipe.Ignore) error {
 	p := archive.NewPacker(w)
 	err := archive.Walk(dir, ".", func(string) {}, func(e archive.Entry) error {
-		switch hidden := e.Name != "." && ignore.Hides(e.Name); {
+		if e.Name == "." {
+			return p.Add(e)
+		}
+		switch hidden, err := ignore.Hides(e.Name); {
+		case err != nil:
+			return err
 		case hidden && e.Info.IsDir() && !ignore.MayShowUnder(e.Name):
 			return filepath.SkipDir
 		case hidden && !e.Info.IsDir():

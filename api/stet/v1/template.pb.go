@@ -42,7 +42,9 @@ type Template struct {
 	User string `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
 	Dir  string `protobuf:"bytes,11,opt,name=dir,proto3" json:"dir,omitempty"`
 	// If it is warm, the suspended actor that has its processes. No token can name that one.
-	Warm          string `protobuf:"bytes,12,opt,name=warm,proto3" json:"warm,omitempty"`
+	Warm string `protobuf:"bytes,12,opt,name=warm,proto3" json:"warm,omitempty"`
+	// When that build was started. Earlier releases have left it out.
+	BuildStarted  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=build_started,json=buildStarted,proto3" json:"build_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Template) GetWarm() string {
 		return x.Warm
 	}
 	return ""
+}
+
+func (x *Template) GetBuildStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BuildStarted
+	}
+	return nil
 }
 
 type TemplateRequest struct {
@@ -881,7 +890,13 @@ type StoredBuild struct {
 	Request *BuildRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Build   *Build                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	// The token in whose name it runs, if any.
-	TokenId       string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenId string                 `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=started,proto3" json:"started,omitempty"`
+	// The image, user and directory that each name in a FROM was first found to stand for.
+	Bases map[string]*Template `protobuf:"bytes,5,rep,name=bases,proto3" json:"bases,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The most steps that any leader has done, and how many leaders have taken the build up since.
+	StepsDone     uint32 `protobuf:"varint,6,opt,name=steps_done,json=stepsDone,proto3" json:"steps_done,omitempty"`
+	Stalls        uint32 `protobuf:"varint,7,opt,name=stalls,proto3" json:"stalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +950,34 @@ func (x *StoredBuild) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *StoredBuild) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *StoredBuild) GetBases() map[string]*Template {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *StoredBuild) GetStepsDone() uint32 {
+	if x != nil {
+		return x.StepsDone
+	}
+	return 0
+}
+
+func (x *StoredBuild) GetStalls() uint32 {
+	if x != nil {
+		return x.Stalls
+	}
+	return 0
 }
 
 type Steps_Step struct {
@@ -1065,7 +1108,7 @@ var File_stet_v1_template_proto protoreflect.FileDescriptor
 
 const file_stet_v1_template_proto_rawDesc = "" +
 	"\n" +
-	"\x16stet/v1/template.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\xcd\x02\n" +
+	"\x16stet/v1/template.proto\x12\astet.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x12stet/v1/stet.proto\"\x8e\x03\n" +
 	"\bTemplate\x12\x1a\n" +
 	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x14\n" +
@@ -1080,7 +1123,8 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12\x10\n" +
 	"\x03dir\x18\v \x01(\tR\x03dir\x12\x12\n" +
-	"\x04warm\x18\f \x01(\tR\x04warm\"`\n" +
+	"\x04warm\x18\f \x01(\tR\x04warm\x12?\n" +
+	"\rbuild_started\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\fbuildStarted\"`\n" +
 	"\x0fTemplateRequest\x12\x1a\n" +
 	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12\x1d\n" +
@@ -1154,11 +1198,20 @@ const file_stet_v1_template_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\":\n" +
 	"\x17PruneBuildCacheResponse\x12\x1f\n" +
 	"\vfreed_bytes\x18\x01 \x01(\x03R\n" +
-	"freedBytes\"\x7f\n" +
+	"freedBytes\"\xf0\x02\n" +
 	"\vStoredBuild\x12/\n" +
 	"\arequest\x18\x01 \x01(\v2\x15.stet.v1.BuildRequestR\arequest\x12$\n" +
 	"\x05build\x18\x02 \x01(\v2\x0e.stet.v1.BuildR\x05build\x12\x19\n" +
-	"\btoken_id\x18\x03 \x01(\tR\atokenId2\xd9\x05\n" +
+	"\btoken_id\x18\x03 \x01(\tR\atokenId\x124\n" +
+	"\astarted\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x125\n" +
+	"\x05bases\x18\x05 \x03(\v2\x1f.stet.v1.StoredBuild.BasesEntryR\x05bases\x12\x1d\n" +
+	"\n" +
+	"steps_done\x18\x06 \x01(\rR\tstepsDone\x12\x16\n" +
+	"\x06stalls\x18\a \x01(\rR\x06stalls\x1aK\n" +
+	"\n" +
+	"BasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.stet.v1.TemplateR\x05value:\x028\x012\xd9\x05\n" +
 	"\x0fTemplateService\x12K\n" +
 	"\x10UploadBuildFiles\x12 .stet.v1.UploadBuildFilesRequest\x1a\x13.stet.v1.BuildFiles(\x01\x129\n" +
 	"\rGetBuildFiles\x12\x13.stet.v1.BuildFiles\x1a\x13.stet.v1.BuildFiles\x123\n" +
@@ -1185,7 +1238,7 @@ func file_stet_v1_template_proto_rawDescGZIP() []byte {
 	return file_stet_v1_template_proto_rawDescData
 }
 
-var file_stet_v1_template_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_stet_v1_template_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_stet_v1_template_proto_goTypes = []any{
 	(*Template)(nil),                // 0: stet.v1.Template
 	(*TemplateRequest)(nil),         // 1: stet.v1.TemplateRequest
@@ -1202,48 +1255,53 @@ var file_stet_v1_template_proto_goTypes = []any{
 	nil,                             // 12: stet.v1.BuildRequest.ImagesEntry
 	(*Steps_Step)(nil),              // 13: stet.v1.Steps.Step
 	(*Build_Line)(nil),              // 14: stet.v1.Build.Line
-	(*timestamppb.Timestamp)(nil),   // 15: google.protobuf.Timestamp
-	(*Outbound)(nil),                // 16: stet.v1.Outbound
+	nil,                             // 15: stet.v1.StoredBuild.BasesEntry
+	(*timestamppb.Timestamp)(nil),   // 16: google.protobuf.Timestamp
+	(*Outbound)(nil),                // 17: stet.v1.Outbound
 }
 var file_stet_v1_template_proto_depIdxs = []int32{
-	15, // 0: stet.v1.Template.created:type_name -> google.protobuf.Timestamp
-	0,  // 1: stet.v1.ListTemplatesResponse.templates:type_name -> stet.v1.Template
-	6,  // 2: stet.v1.BuildRequest.steps:type_name -> stet.v1.Steps
-	12, // 3: stet.v1.BuildRequest.images:type_name -> stet.v1.BuildRequest.ImagesEntry
-	16, // 4: stet.v1.BuildRequest.outbound:type_name -> stet.v1.Outbound
-	13, // 5: stet.v1.Steps.steps:type_name -> stet.v1.Steps.Step
-	14, // 6: stet.v1.Build.log:type_name -> stet.v1.Build.Line
-	0,  // 7: stet.v1.Build.template:type_name -> stet.v1.Template
-	5,  // 8: stet.v1.StoredBuild.request:type_name -> stet.v1.BuildRequest
-	8,  // 9: stet.v1.StoredBuild.build:type_name -> stet.v1.Build
-	15, // 10: stet.v1.Build.Line.time:type_name -> google.protobuf.Timestamp
-	4,  // 11: stet.v1.TemplateService.UploadBuildFiles:input_type -> stet.v1.UploadBuildFilesRequest
-	3,  // 12: stet.v1.TemplateService.GetBuildFiles:input_type -> stet.v1.BuildFiles
-	5,  // 13: stet.v1.TemplateService.StartBuild:input_type -> stet.v1.BuildRequest
-	5,  // 14: stet.v1.TemplateService.ReserveBuild:input_type -> stet.v1.BuildRequest
-	7,  // 15: stet.v1.TemplateService.GetBuild:input_type -> stet.v1.GetBuildRequest
-	7,  // 16: stet.v1.TemplateService.CancelBuild:input_type -> stet.v1.GetBuildRequest
-	9,  // 17: stet.v1.TemplateService.PruneBuildCache:input_type -> stet.v1.PruneBuildCacheRequest
-	1,  // 18: stet.v1.TemplateService.GetTemplate:input_type -> stet.v1.TemplateRequest
-	1,  // 19: stet.v1.TemplateService.ListTemplates:input_type -> stet.v1.TemplateRequest
-	1,  // 20: stet.v1.TemplateService.TagTemplate:input_type -> stet.v1.TemplateRequest
-	1,  // 21: stet.v1.TemplateService.RemoveTemplate:input_type -> stet.v1.TemplateRequest
-	3,  // 22: stet.v1.TemplateService.UploadBuildFiles:output_type -> stet.v1.BuildFiles
-	3,  // 23: stet.v1.TemplateService.GetBuildFiles:output_type -> stet.v1.BuildFiles
-	8,  // 24: stet.v1.TemplateService.StartBuild:output_type -> stet.v1.Build
-	8,  // 25: stet.v1.TemplateService.ReserveBuild:output_type -> stet.v1.Build
-	8,  // 26: stet.v1.TemplateService.GetBuild:output_type -> stet.v1.Build
-	8,  // 27: stet.v1.TemplateService.CancelBuild:output_type -> stet.v1.Build
-	10, // 28: stet.v1.TemplateService.PruneBuildCache:output_type -> stet.v1.PruneBuildCacheResponse
-	0,  // 29: stet.v1.TemplateService.GetTemplate:output_type -> stet.v1.Template
-	2,  // 30: stet.v1.TemplateService.ListTemplates:output_type -> stet.v1.ListTemplatesResponse
-	0,  // 31: stet.v1.TemplateService.TagTemplate:output_type -> stet.v1.Template
-	2,  // 32: stet.v1.TemplateService.RemoveTemplate:output_type -> stet.v1.ListTemplatesResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 0: stet.v1.Template.created:type_name -> google.protobuf.Timestamp
+	16, // 1: stet.v1.Template.build_started:type_name -> google.protobuf.Timestamp
+	0,  // 2: stet.v1.ListTemplatesResponse.templates:type_name -> stet.v1.Template
+	6,  // 3: stet.v1.BuildRequest.steps:type_name -> stet.v1.Steps
+	12, // 4: stet.v1.BuildRequest.images:type_name -> stet.v1.BuildRequest.ImagesEntry
+	17, // 5: stet.v1.BuildRequest.outbound:type_name -> stet.v1.Outbound
+	13, // 6: stet.v1.Steps.steps:type_name -> stet.v1.Steps.Step
+	14, // 7: stet.v1.Build.log:type_name -> stet.v1.Build.Line
+	0,  // 8: stet.v1.Build.template:type_name -> stet.v1.Template
+	5,  // 9: stet.v1.StoredBuild.request:type_name -> stet.v1.BuildRequest
+	8,  // 10: stet.v1.StoredBuild.build:type_name -> stet.v1.Build
+	16, // 11: stet.v1.StoredBuild.started:type_name -> google.protobuf.Timestamp
+	15, // 12: stet.v1.StoredBuild.bases:type_name -> stet.v1.StoredBuild.BasesEntry
+	16, // 13: stet.v1.Build.Line.time:type_name -> google.protobuf.Timestamp
+	0,  // 14: stet.v1.StoredBuild.BasesEntry.value:type_name -> stet.v1.Template
+	4,  // 15: stet.v1.TemplateService.UploadBuildFiles:input_type -> stet.v1.UploadBuildFilesRequest
+	3,  // 16: stet.v1.TemplateService.GetBuildFiles:input_type -> stet.v1.BuildFiles
+	5,  // 17: stet.v1.TemplateService.StartBuild:input_type -> stet.v1.BuildRequest
+	5,  // 18: stet.v1.TemplateService.ReserveBuild:input_type -> stet.v1.BuildRequest
+	7,  // 19: stet.v1.TemplateService.GetBuild:input_type -> stet.v1.GetBuildRequest
+	7,  // 20: stet.v1.TemplateService.CancelBuild:input_type -> stet.v1.GetBuildRequest
+	9,  // 21: stet.v1.TemplateService.PruneBuildCache:input_type -> stet.v1.PruneBuildCacheRequest
+	1,  // 22: stet.v1.TemplateService.GetTemplate:input_type -> stet.v1.TemplateRequest
+	1,  // 23: stet.v1.TemplateService.ListTemplates:input_type -> stet.v1.TemplateRequest
+	1,  // 24: stet.v1.TemplateService.TagTemplate:input_type -> stet.v1.TemplateRequest
+	1,  // 25: stet.v1.TemplateService.RemoveTemplate:input_type -> stet.v1.TemplateRequest
+	3,  // 26: stet.v1.TemplateService.UploadBuildFiles:output_type -> stet.v1.BuildFiles
+	3,  // 27: stet.v1.TemplateService.GetBuildFiles:output_type -> stet.v1.BuildFiles
+	8,  // 28: stet.v1.TemplateService.StartBuild:output_type -> stet.v1.Build
+	8,  // 29: stet.v1.TemplateService.ReserveBuild:output_type -> stet.v1.Build
+	8,  // 30: stet.v1.TemplateService.GetBuild:output_type -> stet.v1.Build
+	8,  // 31: stet.v1.TemplateService.CancelBuild:output_type -> stet.v1.Build
+	10, // 32: stet.v1.TemplateService.PruneBuildCache:output_type -> stet.v1.PruneBuildCacheResponse
+	0,  // 33: stet.v1.TemplateService.GetTemplate:output_type -> stet.v1.Template
+	2,  // 34: stet.v1.TemplateService.ListTemplates:output_type -> stet.v1.ListTemplatesResponse
+	0,  // 35: stet.v1.TemplateService.TagTemplate:output_type -> stet.v1.Template
+	2,  // 36: stet.v1.TemplateService.RemoveTemplate:output_type -> stet.v1.ListTemplatesResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_template_proto_init() }
@@ -1258,7 +1316,7 @@ func file_stet_v1_template_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_template_proto_rawDesc), len(file_stet_v1_template_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

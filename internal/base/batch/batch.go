@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/base/chans"
+	"github.com/stet-run/stet/internal/base/panics"
 )
 
 // A Queue runs one batch at a time for each key. The zero value is ready. Goroutines may share it.
@@ -52,7 +53,10 @@ func (q *Queue[Key, Item, Result]) Join(key Key, item Item, work func([]Item) (R
 
 func (q *Queue[Key, Item, Result]) run(key Key, b *Batch[Item, Result]) {
 	for ; b != nil; b = q.next(key) {
-		b.result, b.err = b.work(b.items)
+		b.err = panics.Catch(func() (err error) {
+			b.result, err = b.work(b.items)
+			return err
+		})
 		close(b.done)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/recipe"
 	"github.com/stet-run/stet/internal/host/layer"
@@ -23,7 +24,7 @@ import (
 const (
 	// buildLabel has the template that an actor builds.
 	buildLabel = "stet.build"
-	// maxTries bounds the attempts at a transfer that a failover, or a lost connection, breaks off.
+	// maxTries bounds the attempts at a step that a failover, or a lost connection, breaks off.
 	maxTries = 4
 	// scriptPath is where a step's own program lies. No layer holds that directory.
 	scriptPath = "/dev/shm/.stet-script"
@@ -32,23 +33,39 @@ const (
 // A build has one actor at a time, always of this name.
 func actorName(build string) string { return "build-" + build }
 
-// launch replaces the build's actor with a new one on an image.
-func (b *builder) launch(ctx context.Context, image string) error {
-	return b.launchWith(ctx, image, b.request.DiskBytes)
+// IsBuilder reports whether the actor with a qualified name is that of a build under way.
+func (s *Service) IsBuilder(name string) bool {
+	id, ok := strings.CutPrefix(spec.Bare(name), actorName(""))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return ok && s.running[[2]string{spec.Tenant(name), id}] != nil
 }
 
-func (b *builder) launchWith(ctx context.Context, image string, disk int64) error {
+// launch replaces the build's actor with a new one on an image. That runs no start command, and the image's own command only if it is asked to.
+func (b *builder) launch(ctx context.Context, image string, disk int64, withCommand bool) error {
 	b.launched = true // An earlier leader may have left one.
 	if err := b.dismiss(ctx); err != nil {
 		return err
 	}
 	r := b.request
 	b.launched = true
-	_, err := b.stet.RunWith(ctx, &v1.RunRequest{Spec: &v1.Spec{
-		Name: actorName(r.RequestId), Image: image, Entrypoint: new(""), Args: spec.NoProgram(), Labels: map[string]string{buildLabel: r.Template},
+	actor := &v1.Spec{
+		Name: actorName(r.RequestId), Image: image, Labels: map[string]string{buildLabel: r.Template},
 		MemoryBytes: r.MemoryBytes, Cpus: r.Cpus, DiskBytes: disk, Outbound: r.Outbound, Lifetime: durationpb.New(timeLimit),
-	}})
+	}
+	if !withCommand {
+		actor.Entrypoint, actor.Args = new(""), spec.NoProgram()
+	}
+	_, err := b.stet.RunWith(ctx, &v1.RunRequest{Spec: actor})
 	return err
+}
+
+// tryStart gives the build an actor on a template's image that has become ready. Without a start command, it is the image's own that has to.
+func (b *builder) tryStart(ctx context.Context, image string, disk int64, config spec.ImageConfig) error {
+	if err := b.launch(ctx, image, disk, len(config.Start) == 0); err != nil {
+		return err
+	}
+	return b.Start(ctx, actorName(b.request.RequestId), config)
 }
 
 // dismiss removes the build's actor, if it may have one.
@@ -65,6 +82,8 @@ func (b *builder) dismiss(ctx context.Context) error {
 
 // A refusal is the failure that an operation has reported itself, and that no repetition would cure.
 type refusal struct{ error }
+
+func (r refusal) Unwrap() error { return r.error }
 
 // A prefix keeps the first bytes that are written to it.
 type prefix struct{ bytes.Buffer }
@@ -94,12 +113,15 @@ func exitText(code int) string {
 	return fmt.Sprint("it ended with exit code ", code)
 }
 
+// finalCodes are those of failures that no host's death causes.
+var finalCodes = []connect.Code{connect.CodeResourceExhausted, connect.CodeUnauthenticated, connect.CodePermissionDenied}
+
 // repeat calls try again while it fails in a way that the death of a host can cause.
 func (b *builder) repeat(ctx context.Context, try func() error) (err error) {
 	for range maxTries {
 		err = try()
 		_, refused := errors.AsType[refusal](err)
-		if code := connect.CodeOf(err); err == nil || refused || ctx.Err() != nil || code == connect.CodeResourceExhausted || code == connect.CodeUnauthenticated {
+		if err == nil || refused || ctx.Err() != nil || errors.Is(err, panics.ErrCaught) || slices.Contains(finalCodes, connect.CodeOf(err)) {
 			break
 		}
 		b.log.note("trying again: %v", err)
@@ -109,9 +131,7 @@ func (b *builder) repeat(ctx context.Context, try func() error) (err error) {
 
 // feed makes an operation with what write writes as its input.
 func (b *builder) feed(ctx context.Context, op layer.Op, write func(io.Writer) error) error {
-	return b.repeat(ctx, func() error {
-		return piped(write, func(r io.Reader) error { return b.operate(ctx, op, r, nil) })
-	})
+	return piped(write, func(r io.Reader) error { return b.operate(ctx, op, r, nil) })
 }
 
 // run runs a step's command.
@@ -138,10 +158,14 @@ func (b *builder) run(ctx context.Context, r *recipe.Run) error {
 	})
 	out.flush()
 	errs.flush()
-	if b.log.endOutput(); err != nil {
+	b.log.endOutput()
+	switch {
+	case connect.CodeOf(err) == connect.CodeInvalidArgument: // There is no such program, user or directory.
+		return refusal{err}
+	case err != nil:
 		return err
-	} else if code != 0 {
-		return errors.New(exitText(code))
+	case code != 0:
+		return refusal{errors.New(exitText(code))}
 	}
 	for _, dirs := range slices.Backward(r.Empty) {
 		if err := b.operate(ctx, layer.Op{Kind: layer.Show, Paths: dirs.Paths}, nil, nil); err != nil {

@@ -42,7 +42,7 @@ func archiveOf(entries ...string) []byte {
 
 func TestCopyChoosesFilesAsDockerDoes(t *testing.T) {
 	archive := archiveOf("a.txt", "b.txt", "src/main", "src/lib/x", "src/twin = a.txt", "src/up -> ../a.txt", "srcs", "link -> /src/lib", "loop -> loop", "logs/old", "logs/kept", "[x]")
-	x := must(readIndex(bytes.NewReader(archive))).without(must(recipe.ParseIgnore([]byte("logs\n!logs/kept"))).Hides)
+	x := must(must(readIndex(t.Context(), bytes.NewReader(archive))).without(t.Context(), must(recipe.ParseIgnore([]byte("logs\n!logs/kept"))).Hides))
 	for sources, want := range map[string]string{
 		"a.txt":           "single a.txt:a.txt",
 		"../../src/up":    "single up:a.txt",
@@ -56,7 +56,7 @@ func TestCopyChoosesFilesAsDockerDoes(t *testing.T) {
 	} {
 		var got []string
 		var stream bytes.Buffer
-		s, err := x.choose(strings.Fields(sources))
+		s, err := x.choose(t.Context(), strings.Fields(sources))
 		if err == nil {
 			err = s.write(&stream, nil, false, func(w io.Writer) error { _, err := w.Write(archive); return err })
 		}
@@ -77,7 +77,7 @@ func TestCopyChoosesFilesAsDockerDoes(t *testing.T) {
 
 func TestOnlyTheChosenFilesDecideTheCache(t *testing.T) {
 	digest := func(entries ...string) string {
-		return must(must(readIndex(bytes.NewReader(archiveOf(entries...)))).choose([]string{"d"})).digest()
+		return must(must(readIndex(t.Context(), bytes.NewReader(archiveOf(entries...)))).choose(t.Context(), []string{"d"})).digest()
 	}
 	if first := digest("d/a"); first != digest("other", "d/a") || first == digest("d/a", "d/b") || first == digest("x", "d/a = x") {
 		t.Error("a digest has changed with another file, or not with one of its own")

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +17,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/recipe"
@@ -31,6 +31,13 @@ type builder struct {
 	stet    *client.Client
 	request *v1.BuildRequest
 	log     *log
+	// earlier is the build's record as this leader has found it, but for its log. resumed says that it has not come from StartBuild.
+	earlier *v1.StoredBuild
+	resumed bool
+	// stepsDone counts those that are stored, cached or not.
+	stepsDone atomic.Uint32
+	// matched is the time that has gone into choosing files.
+	matched time.Duration
 	// launched says that the build's actor may exist.
 	launched bool
 	// sources has what each COPY reads from, once that is known.
@@ -58,22 +65,62 @@ type chain struct {
 	marks int
 }
 
+// cacheVersion is in the key of every step. It changes when the same step comes to make other files.
+const cacheVersion = 2
+
+// matchLimit bounds the time that a build's patterns and paths take of the controller. Their number multiplies that of the files.
+const matchLimit = 5 * time.Minute
+
+// matching calls f, which computes and does not wait, with a context that ends at the limit.
+func (b *builder) matching(ctx context.Context, f func(context.Context) error) error {
+	tooLong := fmt.Errorf("the choice of the build's files has taken %v: use fewer files, or fewer patterns in COPY and .dockerignore", matchLimit)
+	ctx, cancel := context.WithTimeoutCause(ctx, matchLimit-b.matched, tooLong)
+	defer cancel()
+	began := time.Now()
+	err := f(ctx)
+	b.matched += time.Since(began)
+	return err
+}
+
+// choose returns the files that a COPY takes from its source.
+func (b *builder) choose(ctx context.Context, c *recipe.Copy) (files selection, _ error) {
+	err := b.matching(ctx, func(ctx context.Context) (err error) {
+		files, err = b.sources[c].index.choose(ctx, c.Sources)
+		return err
+	})
+	return files, err
+}
+
+// plan returns the stages to build. The recipe and its plan take a processor and much memory for a moment, and so take turns.
+func (b *builder) plan(ctx context.Context) ([]*recipe.Stage, error) {
+	var r recipe.Recipe
+	err := b.plans.do(ctx, caller.Tenant(ctx), func() (err error) {
+		r, err = recipeOf(b.request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	bases, err := b.bases(ctx, r.Bases())
+	if err != nil {
+		return nil, err
+	}
+	var stages []*recipe.Stage
+	err = b.plans.do(ctx, caller.Tenant(ctx), func() (err error) {
+		stages, err = r.Plan(bases)
+		return err
+	})
+	return stages, err
+}
+
 func keyOf(parts ...any) string {
 	sum := sha256.New()
 	_ = json.NewEncoder(sum).Encode(parts) // They hold only text and numbers.
 	return fmt.Sprintf("%x", sum.Sum(nil))
 }
 
-func (b *builder) build(ctx context.Context, r recipe.Recipe) (*v1.Template, error) {
-	bases := map[string]recipe.Result{}
-	for _, name := range r.Bases() {
-		base, err := b.base(ctx, name)
-		if err != nil {
-			return nil, fmt.Errorf("FROM %.200s: %s", name, rpc.Message(err))
-		}
-		bases[name] = base
-	}
-	stages, err := r.Plan(bases)
+func (b *builder) build(ctx context.Context) (*v1.Template, error) {
+	stages, err := b.plan(ctx)
 	if err == nil {
 		err = checkWarm(stages[len(stages)-1], b.request)
 	}
@@ -86,11 +133,12 @@ func (b *builder) build(ctx context.Context, r recipe.Recipe) (*v1.Template, err
 	var c *chain
 	for _, s := range stages {
 		b.log.note("%s", s.Name)
-		c = &chain{image: s.Image, key: s.Image}
+		c = &chain{image: s.Image, key: keyOf(s.Image, cacheVersion)}
 		for _, step := range s.Steps {
 			if err := b.step(ctx, c, step); err != nil {
 				return nil, step.Blame(err)
 			}
+			b.stepsDone.Add(1)
 		}
 		if err := b.export(ctx, c, s, stages); err != nil {
 			return nil, err
@@ -129,18 +177,25 @@ func (b *builder) findInputs(ctx context.Context, stages []*recipe.Stage) error 
 				if from.Record, err = b.input(ctx, digest); err == nil {
 					from.index, err = b.readIndex(ctx, from.Record)
 				}
+				if err == nil {
+					err = b.matching(ctx, func(ctx context.Context) (err error) {
+						from.index, err = from.index.without(ctx, ignore.Hides)
+						return err
+					})
+				}
 				if err != nil {
 					return step.Blame(err)
 				}
-				from.index = from.index.without(ignore.Hides)
 				for name, e := range from.index { // Their owners are those of the user's machine.
 					e.UID, e.GID = 0, 0
 					from.index[name] = e
 				}
 			}
 			known[digest], b.sources[step.Copy] = from, from
-			if _, err := from.index.choose(step.Copy.Sources); err != nil {
+			if _, err := b.choose(ctx, step.Copy); errors.Is(err, errNotFound) {
 				return step.Blame(fmt.Errorf("%w in the build's files: check its path, and .dockerignore", err))
+			} else if err != nil {
+				return step.Blame(err)
 			}
 		}
 	}
@@ -175,12 +230,24 @@ func (b *builder) cached(ctx context.Context, key string, force bool) (templates
 
 // keep stores under a key what an operation prints.
 func (b *builder) keep(ctx context.Context, key string, op layer.Op) (r templates.Record, err error) {
-	err = b.repeat(ctx, func() (err error) {
-		r.File, err = b.store(ctx, templates.Steps, key, op.Kind == layer.Pack, func(w io.Writer) error { return b.operate(ctx, op, nil, w) })
-		return err
-	})
+	r.File, err = b.store(ctx, templates.Steps, key, op.Kind == layer.Pack, func(w io.Writer) error { return b.operate(ctx, op, nil, w) })
 	b.made[key] = true
 	return r, err
+}
+
+// inActor calls work while the build's actor has the chain's state. If a host's death breaks that off, it begins again in a new actor,
+// since nothing tells how much of the work the old one has kept.
+func (b *builder) inActor(ctx context.Context, c *chain, work func() error) error {
+	return b.repeat(ctx, func() error {
+		err := b.revive(ctx, c)
+		if err == nil {
+			err = work()
+		}
+		if err != nil {
+			c.live, c.marks = false, 0
+		}
+		return err
+	})
 }
 
 // revive gives the build an actor with the chain's state.
@@ -188,7 +255,7 @@ func (b *builder) revive(ctx context.Context, c *chain) error {
 	if c.live {
 		return nil
 	}
-	if err := b.launch(ctx, c.image); err != nil {
+	if err := b.launch(ctx, c.image, b.request.DiskBytes, false); err != nil {
 		return err
 	}
 	for _, r := range c.layers {
@@ -204,7 +271,7 @@ func (b *builder) revive(ctx context.Context, c *chain) error {
 func (b *builder) step(ctx context.Context, c *chain, step recipe.Step) (err error) {
 	var files selection
 	if step.Copy != nil {
-		if files, err = b.sources[step.Copy].index.choose(step.Copy.Sources); err != nil {
+		if files, err = b.choose(ctx, step.Copy); err != nil {
 			return err
 		}
 		for name, content := range step.Copy.Inline {
@@ -218,7 +285,14 @@ func (b *builder) step(ctx context.Context, c *chain, step recipe.Step) (err err
 	} else if r.Value != nil {
 		b.log.note("%s (cached)", step.Text)
 		c.live, c.marks = false, 0
-	} else if r, err = b.make(ctx, c, key, step, files); err != nil {
+	} else {
+		b.log.note("%s", step.Text)
+		err = b.inActor(ctx, c, func() (err error) {
+			r, err = b.make(ctx, c, key, step, files)
+			return err
+		})
+	}
+	if err != nil {
 		return err
 	}
 	c.key, c.layers = keyOf(key, r.File.Prefix), append(c.layers, r)
@@ -227,8 +301,7 @@ func (b *builder) step(ctx context.Context, c *chain, step recipe.Step) (err err
 
 // make runs a step, and stores what that has changed.
 func (b *builder) make(ctx context.Context, c *chain, key string, step recipe.Step, files selection) (_ templates.Record, err error) {
-	b.log.note("%s", step.Text)
-	if err = b.revive(ctx, c); err == nil && c.marks == 0 {
+	if c.marks == 0 {
 		err = b.operate(ctx, layer.Op{Kind: layer.Mark}, nil, nil)
 	}
 	switch to := step.Copy; {
@@ -260,9 +333,10 @@ func (b *builder) export(ctx context.Context, c *chain, from *recipe.Stage, stag
 			key := keyOf(c.key, step.Copy.Sources)
 			r, err := b.cached(ctx, key, false)
 			if err == nil && r.Value == nil {
-				if err = b.revive(ctx, c); err == nil {
+				err = b.inActor(ctx, c, func() (err error) {
 					r, err = b.keep(ctx, key, layer.Op{Kind: layer.Pack, Paths: step.Copy.Sources})
-				}
+					return err
+				})
 			}
 			var x index
 			if err == nil {
@@ -280,7 +354,10 @@ func (b *builder) export(ctx context.Context, c *chain, from *recipe.Stage, stag
 func configOf(s *recipe.Stage, r *v1.BuildRequest) spec.ImageConfig {
 	config := s.Config
 	if r.Start+r.Ready != "" {
-		config.Start, config.Ready = inShell(s.Shell, r.Start), inShell(s.Shell, r.Ready)
+		config.Ready = inShell(s.Shell, r.Ready)
+	}
+	if r.Start != "" {
+		config.Start = inShell(s.Shell, r.Start)
 		if !s.HasCommand { // The base's is often a shell, whose end would end the actor.
 			config.Entrypoint, config.Cmd = nil, nil
 		}
@@ -315,22 +392,17 @@ func (b *builder) finish(ctx context.Context, c *chain, s *recipe.Stage) (m *v1.
 	}
 	b.log.note("storing the image")
 	began := time.Now()
-	if err = b.revive(ctx, c); err == nil {
-		err = b.repeat(ctx, func() (err error) {
-			m, err = b.config.Host.Import(ctx, "template "+b.request.Template, config, func(w io.Writer) error { return b.operate(ctx, layer.Op{Kind: layer.PackRoot}, nil, w) })
-			return err
-		})
-	}
+	err = b.inActor(ctx, c, func() (err error) {
+		m, err = b.config.Host.Import(ctx, "template "+b.request.Template, config, func(w io.Writer) error { return b.operate(ctx, layer.Op{Kind: layer.PackRoot}, nil, w) })
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("store the image: %w", err)
 	}
 	b.log.note("stored %s of files in %s", humanize.IBytes(uint64(m.SizeBytes)), time.Since(began).Round(100*time.Millisecond))
 	if len(config.Start)+len(config.Ready) > 0 && !b.request.Warm { // A warm one is started anyway.
 		b.log.note("trying the start")
-		if err = b.launch(ctx, m.Id); err == nil {
-			err = b.Start(ctx, actorName(b.request.RequestId), config)
-		}
-		if err != nil {
+		if err := b.tryStart(ctx, m.Id, b.request.DiskBytes, config); err != nil {
 			return nil, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/host/image"
@@ -35,14 +36,14 @@ func piped(write func(io.Writer) error, read func(io.Reader) error) error {
 	written := make(chan error, 1)
 	go func() {
 		buffered := bufio.NewWriterSize(w, 256<<10)
-		err := write(buffered)
+		err := panics.Catch(func() error { return write(buffered) })
 		if err == nil {
 			err = buffered.Flush()
 		}
 		written <- err
 		w.CloseWithError(err)
 	}()
-	err := read(r)
+	err := panics.Catch(func() error { return read(r) })
 	select {
 	case first := <-written:
 		return cmp.Or(first, err)
@@ -81,7 +82,7 @@ func (s *Service) store(ctx context.Context, kind templates.Kind, name string, i
 			return limited(stored)
 		}
 		return piped(limited, func(r io.Reader) (err error) {
-			if x, err = readIndex(io.TeeReader(r, stored)); err != nil {
+			if x, err = readIndex(ctx, io.TeeReader(r, stored)); err != nil {
 				return rpc.Errorf(connect.CodeInvalidArgument, "read the files' tar archive: %w", err)
 			}
 			return nil

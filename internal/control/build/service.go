@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/keylock"
+	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -77,6 +78,8 @@ type Service struct {
 	config Config
 	// records is for the calls that hold a whole build, or all of a tenant's templates.
 	builds, uploads, records *turns
+	// requests is for the calls that add to a build's record, and plans for the reading of recipes. Turns are taken in the order: requests, records, plans.
+	requests, plans *turns
 
 	// untagged has, by builder, the warm actor that it has yet to tag. A tenant's turn in sweeps is held to add one, or to remove warm actors.
 	untagged sync.Map
@@ -97,24 +100,31 @@ type run struct {
 
 // New returns a service. It does nothing by itself before [Service.Maintain].
 func New(config Config) *Service {
-	return &Service{config: config, builds: newTurns(buildsEach, buildsAll), uploads: newTurns(4, 16), records: newTurns(8, 32), running: map[[2]string]*run{}}
+	return &Service{
+		config: config, builds: newTurns(buildsEach, buildsAll), uploads: newTurns(4, 16), records: newTurns(8, 32), requests: newTurns(2, 16), plans: newTurns(1, 4),
+		running: map[[2]string]*run{},
+	}
 }
 
 // Maintain takes up the builds of earlier leaders, and collects what builds have left, until the term ends.
 func (s *Service) Maintain() {
 	ctx := s.config.Term.Context()
 	for rest := time.Second; timers.Sleep(ctx, rest) == nil; rest = collectEvery {
-		records, err := s.config.Store.All(ctx, templates.Builds)
-		for _, r := range records {
-			if stored, err := buildIn(r); err == nil && stored.Build.State == building {
-				s.takeUp(r.Tenant, stored)
-			}
-		}
-		s.sweepAll(ctx)
-		if err = cmp.Or(err, s.config.Store.Collect(ctx, time.Now())); err != nil && ctx.Err() == nil {
+		if err := panics.Catch(func() error { return s.maintain(ctx) }); err != nil && ctx.Err() == nil {
 			slog.Warn("the collection of builds is put off", "error", err)
 		}
 	}
+}
+
+func (s *Service) maintain(ctx context.Context) error {
+	err := s.config.Store.EachOfAll(ctx, templates.Builds, func(r templates.Record) error {
+		if stored, err := buildIn(r); err == nil && stored.Build.GetState() == building {
+			s.takeUp(r.Tenant, stored, true)
+		}
+		return nil
+	})
+	s.sweepAll(ctx)
+	return cmp.Or(err, s.config.Store.Collect(ctx, time.Now()))
 }
 
 func invalid(format string, args ...any) error {
@@ -201,6 +211,24 @@ func (s *Service) editBuild(ctx context.Context, id string, change func(*v1.Stor
 	return stored, err
 }
 
+// addToBuild is [Service.editBuild] for a change that makes a record larger, for which the tenant's quota must have room.
+func (s *Service) addToBuild(ctx context.Context, id string, change func(*v1.StoredBuild) error) (*v1.StoredBuild, error) {
+	leave, err := s.requests.enter(ctx, caller.Tenant(ctx))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	room, noRoom := s.config.Host.Room(ctx)
+	return s.editBuild(ctx, id, func(stored *v1.StoredBuild) error {
+		if err := cmp.Or(change(stored), noRoom); err != nil { // A repeated call needs no room.
+			return err
+		} else if int64(proto.Size(stored)) > room {
+			return rpc.Errorf(connect.CodeResourceExhausted, "the build's request is over the tenant's quota of stored bytes: free some, as with stet template prune")
+		}
+		return nil
+	})
+}
+
 // checkRequest checks all but the recipe.
 func checkRequest(r *v1.BuildRequest) error {
 	_, _, err := parse(r.Template, r.Tags)
@@ -235,7 +263,7 @@ func (s *Service) ReserveBuild(ctx context.Context, req *connect.Request[v1.Buil
 	} else if len(req.Msg.Dockerfile) > 0 || req.Msg.Steps != nil {
 		return nil, invalid("the request has a recipe: give that to StartBuild")
 	}
-	stored, err := s.editBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
+	stored, err := s.addToBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
 		if stored.Build.State != "" {
 			return templates.ErrUnchanged
 		}
@@ -251,19 +279,26 @@ func (s *Service) StartBuild(ctx context.Context, req *connect.Request[v1.BuildR
 	if err := cmp.Or(checkID(req.Msg.RequestId), s.admit(ctx)); err != nil {
 		return nil, err
 	}
-	stored, err := s.editBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
+	started := timestamppb.Now()
+	checkRecipe := func(r *v1.BuildRequest) error {
+		if _, err := recipeOf(r); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		return nil
+	}
+	stored, err := s.addToBuild(ctx, req.Msg.RequestId, func(stored *v1.StoredBuild) error {
 		if stored.Build.State != "" && stored.Build.State != waiting {
 			return templates.ErrUnchanged
 		}
 		proto.Merge(stored.Request, req.Msg)
 		if err := checkRequest(stored.Request); err != nil {
 			return err
-		} else if _, err := recipeOf(stored.Request); err != nil {
-			return connect.NewError(connect.CodeInvalidArgument, err)
+		} else if err := s.plans.do(ctx, tenant, func() error { return checkRecipe(stored.Request) }); err != nil {
+			return err
 		} else if s.unfinished(tenant) >= maxUnfinished {
 			return rpc.Errorf(connect.CodeResourceExhausted, "the tenant has %d builds under way: wait for one", maxUnfinished)
 		}
-		stored.Build.State, stored.TokenId = building, caller.Of(ctx).Token
+		stored.Build.State, stored.TokenId, stored.Started = building, caller.Of(ctx).Token, started
 		return nil
 	})
 	if err != nil {
@@ -272,7 +307,7 @@ func (s *Service) StartBuild(ctx context.Context, req *connect.Request[v1.BuildR
 		if req.Msg.Steps != nil {
 			stored.Request.Steps = req.Msg.Steps // The record lacks their password.
 		}
-		s.takeUp(tenant, stored)
+		s.takeUp(tenant, stored, !proto.Equal(stored.Started, started))
 	}
 	return connect.NewResponse(&v1.Build{Id: req.Msg.RequestId, State: stored.Build.State}), nil
 }
@@ -288,8 +323,8 @@ func (s *Service) unfinished(tenant string) (count int) {
 	return count
 }
 
-// takeUp returns the run of a build that was read as unfinished, and starts one if there is none.
-func (s *Service) takeUp(tenant string, stored *v1.StoredBuild) *run {
+// takeUp returns the run of a build that was read as unfinished, and starts one if there is none. Resumed says that another call has started the build.
+func (s *Service) takeUp(tenant string, stored *v1.StoredBuild, resumed bool) *run {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key := [2]string{tenant, stored.Build.Id}
@@ -306,7 +341,8 @@ func (s *Service) takeUp(tenant string, stored *v1.StoredBuild) *run {
 	s.running[key] = r
 	go func() {
 		defer cancel(nil)
-		s.carryOut(ctx, lasting, stored.Request, r.log)
+		b := &builder{Service: s, stet: s.config.Client, request: stored.Request, resumed: resumed, log: r.log, sources: map[*recipe.Copy]source{}, made: map[string]bool{}}
+		b.carryOut(ctx, lasting)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.running, key)
@@ -316,42 +352,40 @@ func (s *Service) takeUp(tenant string, stored *v1.StoredBuild) *run {
 }
 
 // carryOut returns once a build's end is stored, or the term is over. Only lasting outlives a cancellation.
-func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l *log) {
-	record := func(change func(*v1.StoredBuild)) error {
-		_, err := s.editBuild(lasting, req.RequestId, func(stored *v1.StoredBuild) error {
-			if stored.Build.State != building {
-				return templates.ErrUnchanged
-			}
-			change(stored)
-			return nil
-		})
-		return err
-	}
-	if now, err := s.readBuild(lasting, req.RequestId); err != nil || now.Build.State != building {
+func (b *builder) carryOut(ctx, lasting context.Context) {
+	var err error
+	if b.earlier, err = b.readBuild(lasting, b.request.RequestId); err != nil || b.earlier.Build.GetState() != building {
 		return // It has ended since it was read, or else the next question about it takes it up.
 	}
-	earlier, _ := l.read()
-	b := &builder{Service: s, stet: s.config.Client, request: req, log: l, launched: len(earlier) > 0, sources: map[*recipe.Copy]source{}, made: map[string]bool{}}
-	if b.launched {
-		l.note("another controller carries on")
+	b.earlier.Request, b.earlier.Build = nil, nil
+	if lines, _ := b.log.read(); len(lines) > 0 {
+		b.log.note("another controller carries on")
 	}
+	b.launched = b.resumed
 	logging, stopLogging := context.WithCancel(lasting)
 	defer stopLogging()
-	go l.keepStored(logging, func(lines []*v1.Build_Line) error {
-		return record(func(stored *v1.StoredBuild) { stored.Build.Log = lines })
+	go b.log.keepStored(logging, func(lines []*v1.Build_Line) error {
+		return b.record(lasting, func(stored *v1.StoredBuild) {
+			stored.Build.Log = lines
+			b.progress(stored)
+		})
 	})
-	t, failure := b.buildAndTag(ctx)
-	if failure != nil && ctx.Err() != nil {
-		failure = context.Cause(ctx)
-	}
-	b.release(lasting)
-	if err := b.dismiss(lasting); err != nil {
-		l.note("the actor %s is left, until its lifetime ends: %v", actorName(req.RequestId), err)
+	var t *v1.Template
+	failure := panics.Catch(func() (err error) {
+		t, err = b.buildAndTag(ctx, lasting)
+		return err
+	})
+	err = panics.Catch(func() error {
+		b.release(lasting)
+		return b.dismiss(lasting)
+	})
+	if err != nil {
+		b.log.note("the actor %s is left, until its lifetime ends: %v", actorName(b.request.RequestId), err)
 	}
 	_ = retry.Do(lasting, 100*time.Millisecond, 5*time.Second, func() error { // It fails only with the term.
-		return record(func(stored *v1.StoredBuild) {
-			stored.Request, stored.Build.State, stored.Build.Template = &v1.BuildRequest{}, ready, t
-			stored.Build.Log, _ = l.all()
+		return b.record(lasting, func(stored *v1.StoredBuild) {
+			stored.Request, stored.Bases, stored.Build.State, stored.Build.Template = &v1.BuildRequest{}, nil, ready, t
+			stored.Build.Log, _ = b.log.all()
 			if failure != nil {
 				stored.Build.State, stored.Build.Error = failed, fmt.Sprintf("%.2000s", strings.ToValidUTF8(failure.Error(), "?"))
 			}
@@ -362,7 +396,37 @@ func (s *Service) carryOut(ctx, lasting context.Context, req *v1.BuildRequest, l
 	})
 }
 
-func (b *builder) buildAndTag(ctx context.Context) (*v1.Template, error) {
+// buildAndTag makes the build, unless an earlier leader has. The swap of the tags decides its outcome, and so no cancellation interrupts that.
+func (b *builder) buildAndTag(ctx, lasting context.Context) (t *v1.Template, err error) {
+	if b.resumed {
+		err = b.repeat(lasting, func() (err error) {
+			t, err = b.ownTag(lasting)
+			return err
+		})
+		if t != nil || err != nil {
+			return t, err
+		}
+	}
+	made, err := b.buildInTurn(ctx)
+	if err = cmp.Or(context.Cause(ctx), err); err != nil {
+		return nil, err
+	}
+	name, tags, err := tagsFor(b.request)
+	if err != nil {
+		return nil, err
+	}
+	made.Created, made.BuildStarted = timestamppb.Now(), b.earlier.Started
+	err = b.repeat(lasting, func() (err error) {
+		t, err = b.tag(lasting, made, name, tags, b.checkNotOvertaken)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			return refusal{err}
+		}
+		return err
+	})
+	return t, err
+}
+
+func (b *builder) buildInTurn(ctx context.Context) (*v1.Template, error) {
 	leave, err := b.builds.enter(ctx, caller.Tenant(ctx))
 	if err != nil {
 		return nil, err
@@ -370,22 +434,17 @@ func (b *builder) buildAndTag(ctx context.Context) (*v1.Template, error) {
 	defer leave()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeLimit, fmt.Errorf("the build has taken %v, which is the limit: build again, to go on from its last step", timeLimit))
 	defer cancel()
-	r, err := recipeOf(b.request)
-	if err = cmp.Or(err, b.admit(ctx)); err != nil {
-		return nil, err
+	if err = b.admit(ctx); err == nil && b.resumed {
+		err = b.countStall(ctx)
 	}
-	t, err := b.build(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	name, tags, err := parse(b.request.Template, b.request.Tags)
-	if len(tags) == 0 {
-		tags = []string{spec.DefaultTag}
+	t, err := b.build(ctx)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if t.Created = timestamppb.Now(); err != nil {
-		return nil, err
-	}
-	return b.tag(ctx, t, name, tags)
+	return t, nil
 }
 
 // find returns a build's run or, if it is not under way, its record.
@@ -401,7 +460,7 @@ func (s *Service) find(ctx context.Context, id string) (*run, *v1.StoredBuild, e
 	}
 	stored, err := s.readBuild(ctx, id)
 	if err == nil && stored.Build.State == building {
-		return s.takeUp(caller.Tenant(ctx), stored), nil, nil
+		return s.takeUp(caller.Tenant(ctx), stored, true), nil, nil
 	}
 	return nil, stored, err
 }
@@ -463,5 +522,32 @@ func (s *Service) prune(ctx context.Context) (*v1.PruneBuildCacheResponse, error
 	}
 	defer leave()
 	freed, err := s.config.Store.Prune(ctx, caller.Tenant(ctx))
+	if err != nil {
+		return nil, err
+	}
+	err = s.config.Store.Each(ctx, templates.Builds, caller.Tenant(ctx), func(r templates.Record) error {
+		bytes, err := s.pruneBuild(ctx, r)
+		freed += bytes
+		return err
+	})
 	return &v1.PruneBuildCacheResponse{FreedBytes: freed}, err
+}
+
+// pruneBuild leaves of a build's record only its outcome, unless the build is under way. It returns the bytes that this frees.
+// The record stays, as a deletion cannot be conditional.
+func (s *Service) pruneBuild(ctx context.Context, listed templates.Record) (freed int64, _ error) {
+	err := s.config.Store.Update(ctx, templates.Builds, listed.Tenant, listed.Name, func(r *templates.Record) error {
+		stored, err := buildIn(*r)
+		if err != nil || stored.Build.GetState() == building || stored.Build.GetState() != waiting && len(stored.Build.GetLog()) == 0 {
+			return templates.ErrUnchanged
+		}
+		if stored.Build.State == waiting {
+			stored.Build.State, stored.Build.Error = failed, "the build was pruned before its start: build again"
+		}
+		stored.Request, stored.Build.Log = &v1.BuildRequest{}, nil
+		freed = int64(max(0, len(r.Value)-proto.Size(stored)))
+		r.Value, err = proto.Marshal(stored)
+		return err
+	})
+	return freed, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/leader"
 )
 
 const (
@@ -22,6 +25,20 @@ const (
 	// readyLimit bounds the wait for it.
 	readyLimit = 5 * time.Minute
 )
+
+var errNotReady = errors.New("it is not ready")
+
+// passingCodes are those of an outage of the store, or of a failover. Neither is a reason to give an actor up.
+var passingCodes = []connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeAborted}
+
+// epochOf returns that of one of the caller's actors, or 0 if there is none.
+func (s *Service) epochOf(ctx context.Context, actor string) (epoch uint64) {
+	s.config.Term.Read(func(state leader.State) {
+		v, _ := state.Named(spec.Qualify(caller.Tenant(ctx), actor))
+		epoch = v.Epoch
+	})
+	return epoch
+}
 
 // Start runs a template's start command in a new actor, as the caller, and returns once that is ready and saved. It may be repeated.
 //
@@ -41,20 +58,33 @@ func (s *Service) Start(ctx context.Context, actor string, config spec.ImageConf
 		said := strings.TrimSpace(strings.ToValidUTF8(string(end.GetStdout())+string(end.GetStderr()), "?"))
 		return errors.Join(fmt.Errorf("the template's start command has failed: %s: %.1000s", exitText(int(c.GetExitCode())), said[max(0, len(said)-1000):]), err)
 	}
-	// Each round repeats the start, which runs it again only if a failover has undone it.
-	err := retry.Do(ctx, 10*time.Millisecond, 100*time.Millisecond, func() error {
-		if err := start(false); err != nil || len(config.Ready) == 0 {
-			return retry.Stop(err)
+	round := func() error {
+		if err := start(false); err != nil {
+			return err
 		}
-		code, err := s.config.Client.Exec(ctx, client.Exec{Actor: actor, Args: config.Ready})
-		if err == nil && code != 0 {
-			return errors.New("it is not ready")
+		if len(config.Ready) > 0 {
+			code, err := s.config.Client.Exec(ctx, client.Exec{Actor: actor, Args: config.Ready})
+			if err != nil {
+				return err
+			} else if code != 0 {
+				return errNotReady
+			}
+		}
+		if len(config.Start) == 0 {
+			_, err := s.config.Client.Checkpoint(ctx, actor, "")
+			return err
+		}
+		return start(true)
+	}
+	// Each round repeats the start, which runs it again only if a failover has undone it. A round counts only if one instance has served all of it.
+	err := retry.Do(ctx, 10*time.Millisecond, 100*time.Millisecond, func() error {
+		epoch := s.epochOf(ctx, actor)
+		err := round()
+		if errors.Is(err, errNotReady) || slices.Contains(passingCodes, connect.CodeOf(err)) || s.epochOf(ctx, actor) > epoch {
+			return errNotReady
 		}
 		return retry.Stop(err)
 	})
-	if err == nil {
-		err = start(true)
-	}
 	if err == nil || errors.Is(ctx.Err(), context.Canceled) {
 		return err
 	} else if ctx.Err() != nil {

@@ -21,6 +21,9 @@ import (
 // maxTags bounds those of one template, which are all in its record.
 const maxTags = 256
 
+// maxTagsBytes bounds that record, and maxListed the list of all of a tenant's templates.
+const maxTagsBytes, maxListed = 1 << 20, 32 << 20
+
 // parse returns a template's name, and the tags in its reference and in more.
 func parse(reference string, more []string) (name string, tags []string, _ error) {
 	name, tag, err := spec.ParseTemplate(reference)
@@ -36,6 +39,26 @@ func parse(reference string, more []string) (name string, tags []string, _ error
 		return "", nil, invalid("there are %d tags: use at most %d", len(more), maxTags)
 	}
 	return name, append(tags, more...), nil
+}
+
+// tagsFor returns the name of a build's template, and at least one tag.
+func tagsFor(r *v1.BuildRequest) (name string, tags []string, err error) {
+	name, tags, err = parse(r.Template, r.Tags)
+	if len(tags) == 0 {
+		tags = []string{spec.DefaultTag}
+	}
+	return name, tags, err
+}
+
+// eachTag returns what calls visit with each tag in a record.
+func eachTag(visit func(tenant string, t *v1.Template)) func(templates.Record) error {
+	return func(r templates.Record) error {
+		tags, err := tagsIn(r)
+		for _, t := range tags {
+			visit(r.Tenant, t)
+		}
+		return err
+	}
 }
 
 func tagsIn(r templates.Record) ([]*v1.Template, error) {
@@ -69,19 +92,31 @@ func (s *Service) retag(ctx context.Context, name string, edit func([]*v1.Templa
 			return rpc.Errorf(connect.CodeFailedPrecondition, "%s would have over %d tags: remove some", name, maxTags)
 		}
 		slices.SortFunc(tags, func(a, b *v1.Template) int { return strings.Compare(a.Tag, b.Tag) })
+		before := len(r.Value)
 		r.Value, err = proto.Marshal(&v1.ListTemplatesResponse{Templates: tags})
+		if size := len(r.Value); size > maxTagsBytes && size > before {
+			return rpc.Errorf(connect.CodeFailedPrecondition, "the tags of %s would take over %d bytes: use fewer, or a shorter WORKDIR and USER", name, maxTagsBytes)
+		}
 		return err
 	})
 }
 
-// tag has tags name what t describes, and returns that under the first.
-func (s *Service) tag(ctx context.Context, t *v1.Template, name string, tags []string) (first *v1.Template, _ error) {
+// tag has tags name what t describes, and returns that under the first. If mayReplace is not nil, that can refuse for what a tag names now.
+func (s *Service) tag(ctx context.Context, t *v1.Template, name string, tags []string, mayReplace func(*v1.Template) error) (first *v1.Template, _ error) {
 	// A use foils each removal that has looked for the image's tags before it. The first spares the swap an image that is gone.
 	use := func() error { _, err := s.config.Client.Image(asCaller(ctx), t.Image); return err }
 	if err := use(); err != nil {
 		return nil, err
 	}
 	err := s.retag(ctx, name, func(all []*v1.Template) ([]*v1.Template, error) {
+		for _, old := range all {
+			if mayReplace == nil || !slices.Contains(tags, old.Tag) {
+				continue
+			}
+			if err := mayReplace(old); err != nil {
+				return nil, err
+			}
+		}
 		for _, tag := range slices.Backward(tags) {
 			first = proto.CloneOf(t)
 			first.Template, first.Tag = name, tag
@@ -114,22 +149,16 @@ func (s *Service) Resolve(ctx context.Context, reference string) (*v1.Template, 
 }
 
 // Tagged returns the reference of a template for each image that one names, by its tenant and id. It covers the caller's tenant, or all.
-func (s *Service) Tagged(ctx context.Context, all bool) (_ map[[2]string]string, err error) {
-	var records []templates.Record
-	if all {
-		records, err = s.config.Store.All(ctx, templates.Tags)
-	} else {
-		records, err = s.config.Store.List(ctx, templates.Tags, caller.Tenant(ctx))
-	}
+func (s *Service) Tagged(ctx context.Context, all bool) (map[[2]string]string, error) {
 	tagged := map[[2]string]string{}
-	for i := 0; i < len(records) && err == nil; i++ {
-		var tags []*v1.Template
-		tags, err = tagsIn(records[i])
-		for _, t := range tags {
-			tagged[[2]string{records[i].Tenant, t.Image}] = t.Template + ":" + t.Tag
-		}
+	visit := eachTag(func(tenant string, t *v1.Template) {
+		key, reference := [2]string{tenant, t.Image}, t.Template+":"+t.Tag
+		tagged[key] = min(cmp.Or(tagged[key], reference), reference)
+	})
+	if all {
+		return tagged, s.config.Store.EachOfAll(ctx, templates.Tags, visit)
 	}
-	return tagged, err
+	return tagged, s.config.Store.Each(ctx, templates.Tags, caller.Tenant(ctx), visit)
 }
 
 // GetTemplate implements the API.
@@ -155,12 +184,17 @@ func (s *Service) ListTemplates(ctx context.Context, req *connect.Request[v1.Tem
 		return nil, err
 	}
 	defer leave()
-	records, err := s.config.Store.List(ctx, templates.Tags, caller.Tenant(ctx))
-	for i := 0; i < len(records) && err == nil; i++ {
-		var tags []*v1.Template
-		tags, err = tagsIn(records[i])
+	size := 0
+	err = s.config.Store.Each(ctx, templates.Tags, caller.Tenant(ctx), func(r templates.Record) error {
+		size += len(r.Value)
+		if size > maxListed {
+			return rpc.Errorf(connect.CodeResourceExhausted, "the list of templates is over %d MiB: name one", maxListed>>20)
+		}
+		tags, err := tagsIn(r)
 		res.Msg.Templates = append(res.Msg.Templates, tags...)
-	}
+		return err
+	})
+	slices.SortStableFunc(res.Msg.Templates, func(a, b *v1.Template) int { return strings.Compare(a.Template, b.Template) })
 	return res, err
 }
 
@@ -178,7 +212,7 @@ func (s *Service) TagTemplate(ctx context.Context, req *connect.Request[v1.Templ
 			return nil, err
 		}
 		defer s.sweep(ctx, caller.Tenant(ctx))
-		return s.tag(ctx, t, name, tags)
+		return s.tag(ctx, t, name, tags, nil)
 	})
 }
 

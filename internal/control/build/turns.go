@@ -28,3 +28,13 @@ func (t *turns) enter(ctx context.Context, tenant string) (leave func(), _ error
 	}
 	return func() { t.all.Release(1); own.Release(1) }, nil
 }
+
+// do calls f in its turn.
+func (t *turns) do(ctx context.Context, tenant string, f func() error) error {
+	leave, err := t.enter(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return f()
+}

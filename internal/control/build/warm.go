@@ -49,10 +49,7 @@ func (b *builder) warmUp(ctx context.Context, t *v1.Template, config spec.ImageC
 	}
 	b.log.note("saving the started processes")
 	// Its actors have the usual disk, whatever the steps have needed.
-	if err = b.launchWith(ctx, t.Image, 0); err == nil {
-		err = b.Start(ctx, actorName(b.request.RequestId), config)
-	}
-	if err != nil {
+	if err := b.tryStart(ctx, t.Image, 0, config); err != nil {
 		return err
 	}
 	err = b.repeat(ctx, func() error {
@@ -109,14 +106,7 @@ func (s *Service) sweep(ctx context.Context, tenant string) {
 	for _, name := range s.untagged.Range { // This comes first: a build lets go only once it has stored its tags.
 		delete(unused, name.(string))
 	}
-	records, err := s.config.Store.List(lasting, templates.Tags, tenant)
-	for i := 0; i < len(records) && err == nil; i++ {
-		var tags []*v1.Template
-		tags, err = tagsIn(records[i])
-		for _, t := range tags {
-			delete(unused, spec.Qualify(tenant, t.Warm))
-		}
-	}
+	err = s.config.Store.Each(lasting, templates.Tags, tenant, eachTag(func(_ string, t *v1.Template) { delete(unused, spec.Qualify(tenant, t.Warm)) }))
 	for name := range unused {
 		if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
 			err = s.config.Client.Remove(lasting, name)

@@ -10,6 +10,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/fair"
+	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/caller"
@@ -22,6 +23,10 @@ import (
 // HandlerOptions are those of every handler behind the front. They confine a tenant to its own actors.
 var HandlerOptions = connect.WithHandlerOptions(
 	connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(scope{}),
+	// A broken stream, which is what a panic otherwise gives, would have the client repeat the call.
+	connect.WithRecover(func(_ context.Context, _ connect.Spec, _ http.Header, value any) error {
+		return connect.NewError(connect.CodeInternal, panics.Report(value))
+	}),
 )
 
 // Config has the leader, and the handlers of the calls that every controller serves by itself.

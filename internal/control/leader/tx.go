@@ -79,8 +79,8 @@ func (s State) Shortage() placement.Shortage { return s.t.sched.Shortage(s.now) 
 // Spare returns the workers that are not needed.
 func (s State) Spare() []string { return s.t.sched.Spare(s.now) }
 
-// ImageUsers names an actor for each build of an image that has one.
-func (s State) ImageUsers() map[string]string { return s.t.sched.ImageUsers() }
+// ImageUsers names an actor for each build of an image that has one: a tenant's own if there is one.
+func (s State) ImageUsers(tenant string) map[string]string { return s.t.sched.ImageUsers(tenant) }
 
 // Unindexed counts the actors whose heads have not been read, and how many of those are not known to be damaged.
 func (s State) Unindexed() (all, undamaged int) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,12 +24,12 @@ var platformArgs = []string{
 
 var (
 	dockerSyntax = regexp.MustCompile(`^(docker\.io/)?docker/dockerfile([:@]|$)`)
-	replacement  = regexp.MustCompile(`\$\{\w+//`)
 	remoteSource = regexp.MustCompile(`^(https?://|git://|git@|ssh://)`)
 )
 
 // A dockerfile is the stages that a target needs.
 type dockerfile struct {
+	budget
 	escape rune
 	// given are the caller's arguments, and global those that are declared before the first FROM.
 	given, global []string
@@ -48,17 +47,29 @@ func Dockerfile(text []byte, args []string, target string) (Recipe, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !bytes.Contains(text, []byte("\n")) { // Otherwise a CR is a part of its command.
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
 	if syntax, _, _, ok := parser.DetectSyntax(text); ok && !dockerSyntax.MatchString(syntax) {
 		return nil, fmt.Errorf("the syntax %.80q is not supported: use docker/dockerfile", syntax)
 	}
 	if err := spec.ValidateCommand([]string{"build"}, args); err != nil {
 		return nil, fmt.Errorf("the build's arguments: %w", err)
 	}
+	if nesting(string(text))*len(text)*workPerLevel > maxWork { // The parser looks into variables, for here-documents.
+		return nil, errors.New("the Dockerfile is too large for so many variables that may be nested: put its scripts in files")
+	}
 	parsed, err := parser.Parse(bytes.NewReader(text))
 	if err != nil {
 		return nil, located(err)
 	} else if len(parsed.AST.Children) > maxSteps {
 		return nil, fmt.Errorf("the Dockerfile has %d instructions: use at most %d", len(parsed.AST.Children), maxSteps)
+	}
+	for _, n := range parsed.AST.Children {
+		// BuildKit refuses that too, but only after work that grows with the square of the chain.
+		if n.Next != nil && len(n.Next.Children) > 0 && strings.EqualFold(n.Next.Children[0].Value, "ONBUILD") {
+			return nil, stepAt(n.Location(), n.Original).Blame(errors.New("ONBUILD cannot follow ONBUILD"))
+		}
 	}
 	stages, declared, err := instructions.Parse(parsed.AST, nil)
 	if err != nil {
@@ -99,30 +110,14 @@ func (d *dockerfile) Bases() []string { return d.bases }
 
 func (d *dockerfile) Copies() bool { return d.copies }
 
-// expander returns what replaces the variables in a word. A raw one leaves quotes as they are.
-func (d *dockerfile) expander(env []string, raw bool) instructions.SingleWordExpander {
-	lex, variables := shell.NewLex(d.escape), shell.EnvsFromSlice(env)
-	lex.SkipProcessQuotes = raw
-	longest, size := len(slices.MaxFunc(append([]string{""}, env...), byLength)), 0
-	return func(word string) (string, error) {
-		// A short line could otherwise fill the controller's memory. Each ${NAME//PATTERN/TEXT} multiplies a size.
-		growth := float64(strings.Count(word, "$")*longest) * math.Pow(float64(len(word)+longest), float64(len(replacement.FindAllString(word, -1))))
-		if growth > 256*MaxText || size > 4*MaxText {
-			return "", errors.New("its variables could grow too large: use fewer in one instruction")
-		}
-		word, _, err := lex.ProcessWord(word, variables)
-		size += len(word)
-		return word, err
-	}
-}
-
-func byLength(a, b string) int { return len(a) - len(b) }
-
 func lookUp(env []string, name string) (string, bool) { return shell.EnvsFromSlice(env).Get(name) }
 
 // declare returns env with the arguments that c declares, as far as they have values.
 func (d *dockerfile) declare(env []string, c *instructions.ArgCommand) (_ []string, err error) {
 	for _, arg := range c.Args {
+		if err := d.spendOn(env, env, d.given, d.global); err != nil {
+			return nil, err
+		}
 		value, set := lookUp(d.given, arg.Key)
 		if !set && arg.Value != nil {
 			if value, err = d.expander(env, false)(*arg.Value); err != nil {
@@ -179,6 +174,9 @@ func (d *dockerfile) check(index int) (err error) {
 		return from.Blame(errors.New("the stage needs itself"))
 	}
 	d.checked[index] = false
+	if err := d.spendOn(d.global); err != nil {
+		return from.Blame(err)
+	}
 	expand := d.expander(d.global, false)
 	platform, badPlatform := expand(s.Platform)
 	s.BaseName, err = expand(s.BaseName)

@@ -5,12 +5,9 @@ import (
 	"bytes"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/moby/patternmatcher"
-	"github.com/moby/patternmatcher/ignorefile"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -166,44 +163,4 @@ func begin(name string, base Result) (*Stage, error) {
 	base.Config.Env = spec.MergeEnv([]string{defaultPath}, base.Config.Env)
 	base.Config.Dir = path.Join("/", base.Config.Dir)
 	return &Stage{Result: base, Name: name}, nil
-}
-
-// An Ignore is a .dockerignore. Goroutines may not share it.
-type Ignore struct{ *patternmatcher.PatternMatcher }
-
-// ParseIgnore reads one, which may be empty.
-func ParseIgnore(text []byte) (Ignore, error) {
-	text, err := clean(".dockerignore", text)
-	if err != nil {
-		return Ignore{}, err
-	}
-	patterns, err := ignorefile.ReadAll(bytes.NewReader(text))
-	if err == nil && len(patterns) > maxSteps {
-		err = fmt.Errorf("it has %d patterns: use at most %d", len(patterns), maxSteps)
-	}
-	var matcher *patternmatcher.PatternMatcher
-	if err == nil {
-		matcher, err = patternmatcher.New(patterns)
-	}
-	if err != nil {
-		return Ignore{}, fmt.Errorf("the .dockerignore: %w", err)
-	}
-	return Ignore{matcher}, nil
-}
-
-// Hides reports whether it leaves out the file with a path from the top of the context.
-func (i Ignore) Hides(name string) bool {
-	hidden, _ := i.MatchesOrParentMatches(name) // A pattern that does not compile matches nothing.
-	return hidden
-}
-
-// MayShowUnder reports whether an exception could bring back a file under a directory that it hides.
-func (i Ignore) MayShowUnder(dir string) bool {
-	return slices.ContainsFunc(i.Patterns(), func(p *patternmatcher.Pattern) bool {
-		fixed := p.String()
-		if wild := strings.IndexAny(fixed, `*?[\`); wild >= 0 {
-			fixed = fixed[:wild]
-		}
-		return p.Exclusion() && (strings.HasPrefix(fixed, dir+"/") || strings.HasPrefix(dir+"/", fixed))
-	})
 }

@@ -78,12 +78,13 @@ func TestFilesAsEditorsSaveThemReadLikeCleanOnes(t *testing.T) {
 			return must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
 		},
 		"Latin-1":      func(text string) string { return strings.Replace(text, "a comment", "caf\xe9", 1) },
+		"CR":           func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"no last line": strings.TrimSpace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			expect(t, must(plan(save(sample))), must(plan(sample)))
 			ignore := must(ParseIgnore([]byte(save("logs\n!logs/kept\n"))))
-			expect(t, []bool{ignore.Hides("logs/a"), ignore.Hides("logs/kept"), ignore.MayShowUnder("logs"), ignore.MayShowUnder("log")}, []bool{true, false, true, false})
+			expect(t, []bool{must(ignore.Hides("logs/a")), must(ignore.Hides("logs/kept")), ignore.MayShowUnder("logs"), ignore.MayShowUnder("log")}, []bool{true, false, true, false})
 		})
 	}
 }
@@ -91,6 +92,7 @@ func TestFilesAsEditorsSaveThemReadLikeCleanOnes(t *testing.T) {
 func TestWhatIsNotSupportedIsRefusedByName(t *testing.T) {
 	for text, want := range map[string]string{
 		"FROM a\nONBUILD RUN x":                       "line 2, ONBUILD RUN x: ONBUILD is not",
+		"FROM a\nONBUILD onbuild RUN x":               "line 2, ONBUILD onbuild RUN x: ONBUILD cannot follow",
 		"FROM onbuild":                                "ONBUILD",
 		"FROM a\nRUN --mount=type=secret,id=k x":      "type=secret",
 		"FROM a\nRUN --mount=target=/x x":             "type=bind",

@@ -81,7 +81,7 @@ func (p *planner) stage(index int, image string) (*stageState, error) {
 				return nil, err
 			}
 			return nil, step.Blame(err)
-		} else if err := errors.Join(s.Config.Validate(), spec.ValidateCommand([]string{"ENV"}, s.env)); err != nil {
+		} else if err := cmp.Or(s.Config.Validate(), spec.ValidateCommand([]string{"ENV"}, s.env), p.spendOn(s.env, s.Config.Shell, p.given)); err != nil {
 			return nil, step.Blame(err)
 		}
 		if step.Run != nil || step.Copy != nil || step.Dirs != nil {
@@ -106,11 +106,12 @@ func (s *stageState) command(c instructions.ShellDependantCmdLine) []string {
 	return c.CmdLine
 }
 
-func (s *stageState) absolute(name string) string {
+// absolute returns a path from the stage's directory.
+func (p *planner) absolute(s *stageState, name string) (string, error) {
 	if path.IsAbs(name) {
-		return path.Clean(name)
+		return path.Clean(name), nil
 	}
-	return path.Join(s.Config.Dir, name)
+	return path.Join(s.Config.Dir, name), p.spend(len(s.Config.Dir), 0)
 }
 
 // follow lets an instruction change the stage, and fills in step if it changes files.
@@ -126,14 +127,15 @@ func (p *planner) follow(s *stageState, c instructions.Command, step *Step) (err
 	}
 	switch c := c.(type) {
 	case *instructions.EnvCommand:
+		var set []string
 		for _, pair := range c.Env {
-			set := []string{pair.String()}
-			s.env, s.Config.Env = spec.MergeEnv(s.env, set), spec.MergeEnv(s.Config.Env, set)
+			set = append(set, pair.String())
 		}
+		s.env, s.Config.Env = spec.MergeEnv(s.env, set), spec.MergeEnv(s.Config.Env, set)
 	case *instructions.UserCommand:
 		s.Config.User, s.User = c.User, c.User
 	case *instructions.WorkdirCommand:
-		s.Config.Dir = s.absolute(c.Path)
+		s.Config.Dir, err = p.absolute(s, c.Path)
 		s.Dir, step.Dirs = s.Config.Dir, &Dirs{Paths: []string{s.Config.Dir}, Owner: s.Config.User}
 	case *instructions.VolumeCommand:
 		step.Dirs = &Dirs{}
@@ -190,14 +192,18 @@ func (p *planner) run(s *stageState, c *instructions.RunCommand) (*Run, error) {
 			r.Script = text
 		}
 	} else if len(c.Files) > 0 { // The shell reads them itself.
-		text := c.CmdLine[0]
+		parts := []string{c.CmdLine[0]}
 		for _, f := range c.Files {
-			text += "\n" + f.Data + f.Name
+			parts = append(parts, f.Data+f.Name)
 		}
-		line.CmdLine = []string{text}
+		line.CmdLine = []string{strings.Join(parts, "\n")}
 	}
 	for _, m := range instructions.GetMounts(c) {
-		dirs := Dirs{Paths: []string{s.absolute(m.Target)}, Mode: uint32(*cmp.Or(m.Mode, new(uint64(0o755))))}
+		target, err := p.absolute(s, m.Target)
+		if err != nil {
+			return nil, err
+		}
+		dirs := Dirs{Paths: []string{target}, Mode: uint32(*cmp.Or(m.Mode, new(uint64(0o755))))}
 		if m.Target == "" || dirs.Paths[0] == "/" {
 			return nil, errors.New("a mount needs a target below /")
 		} else if m.Type == instructions.MountTypeTmpfs {
@@ -223,11 +229,14 @@ func (p *planner) copy(s *stageState, files instructions.SourcesAndDest, owner, 
 	}
 	dest := files.DestPath
 	c := &Copy{
-		Sources: files.SourcePaths, Inline: map[string]string{}, Dest: s.absolute(dest), Owner: owner,
+		Sources: files.SourcePaths, Inline: map[string]string{}, Owner: owner,
 		IntoDir: dest == "" || strings.HasSuffix(dest, "/") || path.Base(dest) == ".",
 	}
 	for _, f := range files.SourceContents {
 		c.Inline[path.Base(f.Path)] = f.Data
+	}
+	if c.Dest, err = p.absolute(s, dest); err != nil {
+		return nil, err
 	}
 	c.Mode, err = parseMode(mode)
 	return c, err

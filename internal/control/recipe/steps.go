@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/buildkit/frontend/dockerfile/shell"
+
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/e2b/account"
@@ -69,9 +71,10 @@ func (r steps) Plan(bases map[string]Result) ([]*Stage, error) {
 	s.Config.Env = spec.MergeEnv(s.Config.Env, []string{account.Marker})
 	s.User, s.Shell, s.Config.Entrypoint, s.Config.Cmd = cmp.Or(s.User, account.User), loginShell, nil, nil
 	s.Steps = []Step{{Text: "add the account " + account.User, Run: asRoot(account.Furnish)}}
+	var spent budget
 	for i, m := range r.Steps.Steps {
 		step := numbered(i, m)
-		if err := s.followStep(m, &step); err != nil {
+		if err := cmp.Or(s.followStep(m, &step, &spent), spent.spend(len(s.Dir)+len(s.User), 0)); err != nil {
 			return nil, step.Blame(err)
 		}
 		if step.Force = slices.ContainsFunc(r.Steps.Steps[:i+1], (*v1.Steps_Step).GetForce); step.Run != nil || step.Copy != nil || step.Dirs != nil {
@@ -98,18 +101,18 @@ var variable = regexp.MustCompile(`\$(\w+|\{\w+\})`)
 
 // expand replaces the variables in a value, until that is too long for any command.
 func (s *Stage) expand(text string) string {
-	size := 0
+	size, variables := 0, shell.EnvsFromSlice(s.Config.Env)
 	return variable.ReplaceAllStringFunc(text, func(name string) string {
 		if size > spec.MaxCommand {
 			return ""
 		}
-		value, _ := lookUp(s.Config.Env, strings.Trim(name, "${}"))
+		value, _ := variables.Get(strings.Trim(name, "${}"))
 		size += len(value)
 		return value
 	})
 }
 
-func (s *Stage) followStep(m *v1.Steps_Step, step *Step) (err error) {
+func (s *Stage) followStep(m *v1.Steps_Step, step *Step, spent *budget) (err error) {
 	args := append(slices.Clone(m.Args), "", "")
 	within := func(name string) string {
 		if path.IsAbs(name) || strings.HasPrefix(name, "~") {
@@ -122,7 +125,7 @@ func (s *Stage) followStep(m *v1.Steps_Step, step *Step) (err error) {
 		for pair := range slices.Chunk(m.Args, 2) {
 			value := s.expand(pair[1])
 			s.Config.Env = spec.MergeEnv(s.Config.Env, []string{pair[0] + "=" + value})
-			if err := s.Config.Validate(); err != nil {
+			if err := cmp.Or(s.Config.Validate(), spent.spend(len(value), 0), spent.spendOn(s.Config.Env, s.Config.Env)); err != nil {
 				return err
 			}
 		}
@@ -144,7 +147,7 @@ func (s *Stage) followStep(m *v1.Steps_Step, step *Step) (err error) {
 			text = "HOME=~" + user + "; " + text
 		}
 		step.Run = &Run{Args: append(slices.Clone(loginShell), text), Env: s.Config.Env, User: user, Dir: cmp.Or(s.Dir, "/")}
-		return checkCommand(step.Run)
+		return cmp.Or(checkCommand(step.Run), spent.spendOn(s.Config.Env))
 	case "COPY":
 		source := args[0]
 		if wild := strings.IndexAny(source, "*?[{"); wild >= 0 { // The archive has only what the pattern has matched.

@@ -38,10 +38,19 @@ type (
 	quietSinceKey struct{}
 )
 
-// StartOf gives the zero value for a call of the controller's own.
+// StartOf gives one with zero times for work of the controller's own that has no [WithOwnStart].
 func StartOf(ctx context.Context) Start {
 	start, _ := ctx.Value(startKey{}).(Start)
+	if start.Reconnect == nil {
+		start.Reconnect = func() {}
+	}
 	return start
+}
+
+// WithOwnStart returns the context for a call that the controller makes of one of its handlers, and that begins now.
+func WithOwnStart(ctx context.Context) context.Context {
+	now := time.Now()
+	return context.WithValue(ctx, startKey{}, Start{Earliest: now, Latest: now, Arrived: now})
 }
 
 // NoteConnection is a server's ConnContext. The kernel may have taken a connection long before this process did.

@@ -100,7 +100,10 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 			return a, err
 		}
 		m, err := svc.images.open(ctx, a.Spec.Image)
-		return a, cmp.Or(err, svc.startTemplate(ctx, a, m.Config))
+		if err != nil {
+			return nil, err
+		}
+		return svc.startTemplate(ctx, a, m.Config)
 	}
 	s := proto.CloneOf(cmp.Or(req.GetSpec(), &v1.Spec{}))
 	warmName, err := svc.useTemplate(ctx, s)
@@ -163,7 +166,7 @@ func (svc createService) runOnce(ctx context.Context, try *request.Attempt, req 
 	if err != nil {
 		return nil, err
 	}
-	return a, svc.startTemplate(ctx, a, config)
+	return svc.startTemplate(ctx, a, config)
 }
 
 // A creation says how an actor comes to be.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -180,8 +181,10 @@ func (svc imageService) removeImage(ctx context.Context, try *request.Attempt, i
 	if err != nil {
 		return nil, err
 	}
-	if user := users[e.Build]; user != "" {
-		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that first", spec.Bare(user))
+	if user := users[e.Build]; user != "" && spec.Tenant(user) != caller.Tenant(ctx) && caller.IsTenant(ctx) {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "a copy of a shared actor has the image, which stays for as long as that does")
+	} else if user != "" {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that first", strings.TrimPrefix(user, spec.Qualify(caller.Tenant(ctx), "")))
 	}
 	if err = svc.repo.Images.Remove(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
@@ -195,11 +198,15 @@ func (svc imageService) imageUsers(ctx context.Context, all bool) (users map[str
 	if err := cmp.Or(svc.term.Informed(ctx), svc.term.Sync(ctx)); err != nil {
 		return nil, err
 	}
+	var tenant string
+	if !all {
+		tenant = caller.Tenant(ctx)
+	}
 	svc.term.Read(func(s leader.State) {
 		if unread, _ := s.Unindexed(); unread > 0 {
 			err = rpc.Errorf(connect.CodeFailedPrecondition, "%d actors cannot be read from the store, and may have the image", unread)
 		}
-		users = s.ImageUsers()
+		users = s.ImageUsers(tenant)
 	})
 	if err != nil {
 		return nil, err
@@ -210,7 +217,7 @@ func (svc imageService) imageUsers(ctx context.Context, all bool) (users map[str
 		if err != nil && !errors.Is(err, heads.ErrNotFound) {
 			return nil, err
 		}
-		users[e.Build] = "the template " + template
+		users[e.Build] = spec.Qualify(image[0], "the template "+template)
 	}
 	return users, err
 }

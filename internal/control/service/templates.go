@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math"
 	"math/rand/v2"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/wire"
 )
 
@@ -32,7 +34,7 @@ func (h buildHost) Room(ctx context.Context) (int64, error) {
 }
 
 func (h buildHost) Fork(ctx context.Context, req *v1.ForkRequest) error {
-	_, err := h.creator.Fork(ctx, connect.NewRequest(req))
+	_, err := h.creator.Fork(request.WithOwnStart(ctx), connect.NewRequest(req))
 	return err
 }
 
@@ -102,16 +104,32 @@ func (svc createService) warmFor(ctx context.Context, name string, actor spec.Ac
 	return v, err
 }
 
-// startTemplate returns once a new actor is ready, if its image is a template that says when. It removes one that does not get so.
-func (svc createService) startTemplate(ctx context.Context, a *v1.Actor, config spec.ImageConfig) error {
-	if len(config.Start)+len(config.Ready) == 0 {
-		return nil
+// startTemplate describes a new actor once it is ready, if its image is a template that says when, or once its program has exited.
+// It removes one that fails to get so. A build starts its own actor, if at all.
+func (svc createService) startTemplate(ctx context.Context, a *v1.Actor, config spec.ImageConfig) (*v1.Actor, error) {
+	if len(config.Start)+len(config.Ready) == 0 || svc.images.templates.IsBuilder(a.Name) {
+		return a, nil
 	}
 	// Like a start, this does not end with its caller.
 	lasting := caller.With(svc.term.Context(), caller.Of(ctx))
-	err := svc.images.templates.Start(lasting, spec.Bare(a.Name), config)
-	if err != nil && lasting.Err() == nil {
-		return svc.undo(lasting, a.Id, err)
+	failure := svc.images.templates.Start(lasting, spec.Bare(a.Name), config)
+	if failure == nil || lasting.Err() != nil {
+		return a, failure
 	}
-	return err
+	if v, _ := svc.term.Actor(a.Id); spec.IsNoProgram(v.Spec.Args) && v.Phase != placement.Suspended {
+		return nil, svc.undo(lasting, a.Id, failure)
+	}
+	// A program's end fails the start before the leader has heard of it. Only a cut shows that the program has outlived the failure.
+	cutting, cancel := context.WithTimeout(lasting, patience)
+	defer cancel()
+	_, unsaved := svc.checkpoints.checkpointSince(cutting, a.Id, "", baseline{epoch: math.MaxUint64})
+	switch v, known := svc.term.Actor(a.Id); {
+	case !known || v.Phase == placement.Removing:
+		return nil, failure
+	case v.State == placement.StateExited:
+		return svc.describer.conclude(ctx, v)
+	case unsaved != nil || v.Phase == placement.Suspended:
+		return nil, rpc.Errorf(connect.CodeOf(failure), "%s; the actor is kept, as its program may have results", rpc.Message(failure))
+	}
+	return nil, svc.undo(lasting, a.Id, failure)
 }

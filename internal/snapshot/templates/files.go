@@ -8,6 +8,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -55,15 +56,23 @@ func (s *Store) Discard(ctx context.Context, f File) error {
 	return err
 }
 
-// Stored returns the bytes of a tenant's files.
-func (s *Store) Stored(ctx context.Context, tenant string) (total int64, _ error) {
-	for o, err := range s.packs.Bucket().List(ctx, filesPrefix(tenant)) {
-		if err != nil {
-			return 0, err
-		}
-		total += o.Size
+// Stored returns the bytes of a tenant's files and records, but for its secrets.
+func (s *Store) Stored(ctx context.Context, tenant string) (int64, error) {
+	prefixes := []string{filesPrefix(tenant)}
+	for _, kind := range []Kind{Tags, Builds, Inputs, Steps} {
+		prefixes = append(prefixes, kind.prefix()+tenant+"/")
 	}
-	return total, nil
+	var total atomic.Int64
+	err := each(len(prefixes), func(i int) error {
+		for o, err := range s.packs.Bucket().List(ctx, prefixes[i]) {
+			if err != nil {
+				return err
+			}
+			total.Add(o.Size)
+		}
+		return nil
+	})
+	return total.Load(), err
 }
 
 func (s *Store) deleteFiles(ctx context.Context, under string, doomed func(prefix string) bool) (freed int64, _ error) {
@@ -94,16 +103,15 @@ func (s *Store) Prune(ctx context.Context, tenant string) (freed int64, _ error)
 func (s *Store) Collect(ctx context.Context, now time.Time) error {
 	named := map[string]bool{}
 	for kind, limit := range keep {
-		all, err := s.All(ctx, kind)
+		err := s.EachOfAll(ctx, kind, func(r Record) error {
+			if now.Sub(r.used) >= limit {
+				return s.Delete(ctx, r)
+			}
+			named[r.File.Prefix] = true
+			return nil
+		})
 		if err != nil {
 			return err
-		}
-		for _, r := range all {
-			if now.Sub(r.used) < limit {
-				named[r.File.Prefix] = true
-			} else if err := s.Delete(ctx, r); err != nil {
-				return err
-			}
 		}
 	}
 	_, err := s.deleteFiles(ctx, format.BuildFilesPrefix, func(prefix string) bool {

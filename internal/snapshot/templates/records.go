@@ -9,12 +9,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/keyring"
@@ -181,37 +182,46 @@ func (s *Store) delete(ctx context.Context, key string) error {
 	return blob.Retry(ctx, 0, func(ctx context.Context) error { return s.packs.Bucket().Delete(ctx, key) })
 }
 
-// List returns a tenant's records of a kind, in the order of their names.
-func (s *Store) List(ctx context.Context, kind Kind, tenant string) ([]Record, error) {
-	return s.list(ctx, kind, tenant+"/")
+// Each calls visit with a tenant's records of a kind, one at a time and in no order. Only a few are in memory at once.
+func (s *Store) Each(ctx context.Context, kind Kind, tenant string, visit func(Record) error) error {
+	return s.visit(ctx, kind, tenant+"/", oneAtATime(visit))
 }
 
-// All returns every tenant's.
-func (s *Store) All(ctx context.Context, kind Kind) ([]Record, error) { return s.list(ctx, kind, "") }
+// EachOfAll is [Store.Each] for every tenant.
+func (s *Store) EachOfAll(ctx context.Context, kind Kind, visit func(Record) error) error {
+	return s.visit(ctx, kind, "", oneAtATime(visit))
+}
 
-func (s *Store) list(ctx context.Context, kind Kind, under string) (all []Record, _ error) {
+func oneAtATime(visit func(Record) error) func(Record) error {
+	var mu sync.Mutex
+	return func(r Record) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return visit(r)
+	}
+}
+
+// visit calls do with several records at once. It goes on after a failure, and returns the first.
+func (s *Store) visit(ctx context.Context, kind Kind, under string, do func(Record) error) error {
 	keys, err := s.packs.KeysUnder(ctx, kind.prefix()+under)
 	if err != nil {
-		return nil, err
-	}
-	all = make([]Record, len(keys))
-	err = each(len(keys), func(i int) (err error) {
-		tenant, name, _ := strings.Cut(strings.TrimPrefix(keys[i], kind.prefix()), "/")
-		all[i], err = s.Get(ctx, kind, tenant, name)
 		return err
+	}
+	return each(len(keys), func(i int) error {
+		tenant, name, _ := strings.Cut(strings.TrimPrefix(keys[i], kind.prefix()), "/")
+		r, err := s.Get(ctx, kind, tenant, name)
+		if err != nil || r.Value == nil {
+			return err
+		}
+		return do(r)
 	})
-	return slices.DeleteFunc(all, func(r Record) bool { return r.Value == nil }), err
 }
 
 // Rewrap puts all records and files under the cluster's key in use.
 func (s *Store) Rewrap(ctx context.Context) error {
 	for _, kind := range []Kind{Tags, Builds, Inputs, Steps, Secrets} {
-		all, err := s.All(ctx, kind)
-		if err != nil {
-			return err
-		}
-		err = each(len(all), func(i int) error {
-			if err := s.swap(ctx, all[i]); !errors.Is(err, blob.ErrPrecondition) && !errors.Is(err, blob.ErrNotFound) { // Any later write is under that key.
+		err := s.visit(ctx, kind, "", func(r Record) error {
+			if err := s.swap(ctx, r); !errors.Is(err, blob.ErrPrecondition) && !errors.Is(err, blob.ErrNotFound) { // Any later write is under that key.
 				return err
 			}
 			return nil
@@ -227,7 +237,7 @@ func each(n int, do func(i int) error) error {
 	var group errgroup.Group
 	group.SetLimit(16)
 	for i := range n {
-		group.Go(func() error { return do(i) })
+		group.Go(func() error { return panics.Catch(func() error { return do(i) }) })
 	}
 	return group.Wait()
 }

@@ -61,6 +61,8 @@ func TestRecordsAndFilesNeedTheClustersKeyAndOutliveItsChange(t *testing.T) {
 func TestOnlyWhatIsOldAndUnusedIsCollected(t *testing.T) {
 	s, ctx := storeUsing(t, blobtest.NewMemory()), t.Context()
 	check(t, s.Put(ctx, Tags, "t", "tag", []byte("kept"), File{}))
+	tagOnly, err := s.Stored(ctx, "t")
+	check(t, err)
 	put(t, s, Steps, "step", "replaced")
 	replaced, err := s.Get(ctx, Steps, "t", "step")
 	check(t, err)
@@ -77,7 +79,18 @@ func TestOnlyWhatIsOldAndUnusedIsCollected(t *testing.T) {
 		}
 	}
 	tag, err := s.Get(ctx, Tags, "t", "tag")
-	if stored, _ := s.Stored(ctx, "t"); err != nil || string(tag.Value) != "kept" || stored != 0 {
+	if stored, _ := s.Stored(ctx, "t"); err != nil || string(tag.Value) != "kept" || stored != tagOnly {
 		t.Errorf("the tag is %q, %v, and %d bytes are left", tag.Value, err, stored)
+	}
+}
+
+func TestRecordsCountAsStored(t *testing.T) {
+	for _, kind := range []Kind{Tags, Builds, Inputs, Steps} {
+		s := storeUsing(t, blobtest.NewMemory())
+		check(t, s.Put(t.Context(), kind, "t", "a", make([]byte, 1000), File{}))
+		check(t, s.Put(t.Context(), kind, "t2", "a", make([]byte, 1<<20), File{}))
+		if stored, err := s.Stored(t.Context(), "t"); err != nil || stored < 1000 || stored > 2000 {
+			t.Errorf("a record of %s counts as %d bytes, %v", kind, stored, err)
+		}
 	}
 }

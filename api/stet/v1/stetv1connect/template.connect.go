@@ -84,7 +84,7 @@ type TemplateServiceClient interface {
 	GetBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
 	// CancelBuild ends a build, unless it has ended.
 	CancelBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
-	// PruneBuildCache frees the steps and files that are kept for later builds.
+	// PruneBuildCache frees the steps and files that are kept for later builds, the logs of ended builds, and reserved builds.
 	PruneBuildCache(context.Context, *connect.Request[v1.PruneBuildCacheRequest]) (*connect.Response[v1.PruneBuildCacheResponse], error)
 	GetTemplate(context.Context, *connect.Request[v1.TemplateRequest]) (*connect.Response[v1.Template], error)
 	// ListTemplates gives each tag of each template or, if one is named, of that one.
@@ -259,7 +259,7 @@ type TemplateServiceHandler interface {
 	GetBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
 	// CancelBuild ends a build, unless it has ended.
 	CancelBuild(context.Context, *connect.Request[v1.GetBuildRequest]) (*connect.Response[v1.Build], error)
-	// PruneBuildCache frees the steps and files that are kept for later builds.
+	// PruneBuildCache frees the steps and files that are kept for later builds, the logs of ended builds, and reserved builds.
 	PruneBuildCache(context.Context, *connect.Request[v1.PruneBuildCacheRequest]) (*connect.Response[v1.PruneBuildCacheResponse], error)
 	GetTemplate(context.Context, *connect.Request[v1.TemplateRequest]) (*connect.Response[v1.Template], error)
 	// ListTemplates gives each tag of each template or, if one is named, of that one.
