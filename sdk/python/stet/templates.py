@@ -3,7 +3,7 @@
 import base64
 import hashlib
 import os
-import re
+import stat
 import tarfile
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -16,6 +16,7 @@ from typing import IO
 from .commands import pairs
 from .connection import Attempts, Connection, Message, moment, new_id
 from .errors import NotFoundException, SandboxException, failure
+from .ignore import Ignore, Matches
 
 _CHUNK = 1 << 20
 
@@ -40,24 +41,25 @@ def _info(t: Message) -> TemplateInfo:
     return TemplateInfo(t["template"], t["tag"], t["image"], int(t.get("sizeBytes", 0)), moment(t.get("created")))
 
 
-def _surely_ignored(dockerignore: bytes) -> Callable[[str], object]:
-    """Tells which paths need not be sent, by the plain patterns after the last exception. The cluster applies all of them."""
-    patterns: list[str] = []
-    for line in dockerignore.decode("utf-8-sig", "replace").split("\n"):
-        if (pattern := line.strip()).startswith("!"):
-            patterns.clear()
-        elif match := re.fullmatch(r"(?!#)(?:\.?/)?(\*\*/)?((?:[^\\\[*]|\*(?!\*))+?)/?", pattern):
-            patterns.append(("(.*/)?" if match[1] else "") + re.escape(match[2]).replace(r"\*", "[^/]*").replace(r"\?", "[^/]"))
-    return re.compile("|".join(patterns) or "(?!)").fullmatch
+def _entries(top: Path, below: str, ignore: Ignore, above: Matches) -> Iterator[str]:
+    """Yields the names that a build can copy, and those of the directories above them."""
+    for base in sorted(os.listdir(top / below)):
+        name = below + base
+        hidden, matches = ignore.judge(name, above)
+        if hidden and not ignore.may_show_under(name):
+            continue
+        if stat.S_ISDIR((top / name).lstat().st_mode):
+            yield name
+            yield from _entries(top, name + "/", ignore, matches)
+        elif not hidden:
+            yield name
 
 
 def _pack(directory: Path, dockerignore: bytes, file: IO[bytes]) -> str:
     """Writes a directory as a tar archive, and returns the digest of that."""
-    ignored = _surely_ignored(dockerignore)
     with tarfile.open(fileobj=file, mode="w", format=tarfile.GNU_FORMAT) as archive:
-        for name in sorted(os.listdir(directory)):
-            if not ignored(name):
-                archive.add(directory / name, name, filter=lambda entry: None if ignored(entry.name) else entry)
+        for name in _entries(directory, "", Ignore(dockerignore), frozenset()):
+            archive.add(directory / name, name, recursive=False)
     digest = hashlib.sha256()
     file.seek(0)
     while data := file.read(_CHUNK):

@@ -2,21 +2,11 @@ import { createReadStream } from "node:fs";
 import { lstat, readdir, readFile, readlink } from "node:fs/promises";
 import { join } from "node:path";
 
+import { Ignore } from "./ignore.js";
 import { refuse } from "./options.js";
 
 const block = 512;
 const small = 1 << 20;
-
-/** Tells which paths need not be sent, by the plain patterns after the last exception. The cluster applies all of them. */
-function surelyIgnored(dockerignore: Buffer): RegExp {
-  let patterns: string[] = [];
-  for (const line of dockerignore.toString().split("\n")) {
-    const [, anywhere, pattern] = /^(?![#!])(?:\.?\/)?(\*\*\/)?((?:[^\\[*]|\*(?!\*))+?)\/?$/.exec(line.trim()) ?? [];
-    if (line.trim().startsWith("!")) patterns = [];
-    else if (pattern) patterns.push((anywhere ? "(.*/)?" : "") + pattern.replace(/[.+^${}()|\]]/g, "\\$&").replaceAll("*", "[^/]*").replaceAll("?", "[^/]"));
-  }
-  return new RegExp(`^(${patterns.join("|")})$`, "u");
-}
 
 const padding = (size: number): Buffer => Buffer.alloc((block - (size % block)) % block);
 
@@ -38,17 +28,19 @@ function record(key: string, value: string | number): string {
   return String(length + String(length + String(length).length).length) + text;
 }
 
-async function* entries(top: string, below: string, ignored: RegExp): AsyncGenerator<Buffer> {
+async function* entries(top: string, below: string, ignore: Ignore, above: ReadonlySet<number>): AsyncGenerator<Buffer> {
   for (const base of (await readdir(join(top, below))).sort()) {
     const [name, path] = [below + base, join(top, below, base)];
-    if (ignored.test(name)) continue;
+    const { hidden, matches } = ignore.judge(name, above);
+    if (hidden && !ignore.mayShowUnder(name)) continue;
     const stats = await lstat(path);
+    if (hidden && !stats.isDirectory()) continue;
     if (!stats.isFile() && !stats.isDirectory() && !stats.isSymbolicLink()) continue;
     let left = stats.isFile() ? stats.size : 0;
     const link = stats.isSymbolicLink() ? record("linkpath", await readlink(path)) : "";
     const records = Buffer.from(record("path", name) + record("size", left) + record("mtime", Math.floor(stats.mtimeMs / 1000)) + link);
     yield Buffer.concat([header("x", 0, records.length), records, padding(records.length), header(stats.isFile() ? "0" : link ? "2" : "5", stats.mode & 0o7777, 0)]);
-    if (stats.isDirectory()) yield* entries(top, `${name}/`, ignored);
+    if (stats.isDirectory()) yield* entries(top, `${name}/`, ignore, matches);
     if (left === 0) continue;
     // A stream for each small file would take most of the time.
     const pieces: AsyncIterable<Buffer> | Buffer[] = left > small ? createReadStream(path, { end: left - 1, highWaterMark: small }) : [(await readFile(path)).subarray(0, left)];
@@ -66,6 +58,6 @@ async function* entries(top: string, below: string, ignored: RegExp): AsyncGener
  * @internal
  */
 export async function* pack(directory: string, dockerignore: Buffer): AsyncGenerator<Buffer> {
-  yield* entries(directory, "", surelyIgnored(dockerignore));
+  yield* entries(directory, "", new Ignore(dockerignore), new Set());
   yield Buffer.alloc(2 * block);
 }
