@@ -118,6 +118,18 @@ func TestTheChart(t *testing.T) {
 		}
 	})
 
+	t.Run("has no worker ended that still has actors", func(t *testing.T) {
+		const year = 365 * 24 * 60 * 60
+		probe := h.pods(t)["worker"].Containers[0].ReadinessProbe
+		if seconds := int64(probe.FailureThreshold) * int64(probe.PeriodSeconds); seconds < year {
+			t.Errorf("an outage of the store makes all workers unready after %d s, and an upgrade then deletes them together", seconds)
+		}
+		out, err := h.run("template", "--show-only=templates/workers.yaml")
+		if err != nil || !strings.Contains(out, `cluster-autoscaler.kubernetes.io/enable-ds-eviction: "false"`) {
+			t.Errorf("the cluster autoscaler would evict a worker: %v", err)
+		}
+	})
+
 	t.Run("runs no store beside a bucket", func(t *testing.T) {
 		pods := h.pods(t, "--set=s3.endpoint=https://s3.example.com,s3.secret=keys,egress.replicas=0,gateways.tlsSecret=tls,gateways.url=https://a.example.com")
 		_, store := pods["store"]

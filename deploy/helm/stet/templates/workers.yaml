@@ -13,6 +13,8 @@ spec:
   template:
     metadata:
       labels: {{- include "stet.labels" $self | nindent 8 }}
+      # The cluster autoscaler would stop the worker as its drain begins, and so the actors that have no room yet.
+      annotations: {cluster-autoscaler.kubernetes.io/enable-ds-eviction: "false"}
     spec:
       serviceAccountName: {{ .Release.Name }}-worker
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
@@ -57,7 +59,9 @@ spec:
           resources: {requests: {{ toJson .Values.workers.requests }}}
           securityContext: {privileged: true, runAsUser: 0}
           # It has no liveness probe: its keeper restarts it, and one that hangs loses its lease.
-          readinessProbe: {httpGet: {path: /healthz, port: health}, periodSeconds: 5, timeoutSeconds: 5}
+          # Once it is ready it stays so. An upgrade deletes all old pods that are not, whatever maxUnavailable says,
+          # and /healthz fails on every worker at once while the store is away.
+          readinessProbe: {httpGet: {path: /healthz, port: health}, periodSeconds: 5, timeoutSeconds: 5, failureThreshold: 2147483647}
           terminationMessagePolicy: FallbackToLogsOnError
           volumeMounts:
             {{- include "stet.mounts" . | nindent 12 }}
