@@ -131,6 +131,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A worker in a container](worker-in-a-container.md)
 - [A worker that outlives its pod's container](worker-in-a-pod.md)
 - [Holding a node through Kubernetes's drain](holding-a-node.md)
+- [One rule for letting go of a node](one-rule-for-holds.md)
 - [Nodes that join by themselves](joining.md)
 - [The Helm chart, and a Kubernetes to test it on](kubernetes.md)
 - [How many workers are wanted](fleet-size.md)

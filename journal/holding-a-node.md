@@ -21,7 +21,7 @@ Karpenter's `pkg/utils/pod/scheduling.go` set two details. It does not wait for 
 
 ## Wrong guesses
 
-- An evicted hold was first meant to begin a drain by itself, for tools with unknown taints. But then `kubectl uncordon` could not call a drain off, and its deadline would have stopped the actors. Only the node's own state counts now.
+- An evicted hold was first meant to begin a drain by itself, for tools with unknown taints. But then `kubectl uncordon` could not call a drain off, and its deadline would have stopped the actors. It counted for nothing then, until [the one rule](one-rule-for-holds.md).
 - The first operator asked Stet for its nodes twice a second while any node was cordoned. That list asks every store node. It is now asked when a drain has returned, and otherwise every 5 s.
 - Forgetting every worker that is down and has no Node would have revoked a worker outside Kubernetes at its reboot. A ConfigMap lists the workers that the release has had, and which of their drains are the operator's own.
 

@@ -54,8 +54,11 @@ func operatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			server.QPS, server.Burst = 100, 200 // A node's join takes three requests, and a fleet's come together.
+			server.QPS, server.Burst = 200, 400 // A worker's join takes six requests, and a fleet's come together.
 			if c.Kube, err = kubernetes.NewForConfig(server); err != nil {
+				return err
+			}
+			if c.IssuerKube, err = kubernetes.NewForConfig(server); err != nil {
 				return err
 			}
 			l, err := net.Listen("tcp", fmt.Sprintf(":%d", config.IssuerPort))

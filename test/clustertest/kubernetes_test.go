@@ -45,6 +45,10 @@ func newKube(t *testing.T, workers int) *kube {
 		}
 	}
 	k.api = fake.NewClientset(objects...)
+	k.api.PrependReactor("create", "pods", func(action clienttesting.Action) (bool, runtime.Object, error) {
+		action.(clienttesting.CreateAction).GetObject().(*corev1.Pod).Status.Phase = corev1.PodRunning // As a kubelet would.
+		return false, nil, nil
+	})
 	k.core = k.api.CoreV1()
 	k.startOperator()
 	t.Cleanup(func() { k.stop() })

@@ -33,9 +33,9 @@ type job struct {
 	call     call
 	deadline time.Time
 	cancel   context.CancelFunc
-	// err is set once ended is closed.
-	ended chan struct{}
-	err   error
+	// outcome is set once ended is closed. It is noCall if the call has failed.
+	ended   chan struct{}
+	outcome call
 }
 
 func (j *job) over() bool {
@@ -47,16 +47,16 @@ func (j *job) over() bool {
 	}
 }
 
-// succeeded returns the job's call once that has succeeded. J may be nil.
+// succeeded returns the job's outcome once it has ended. J may be nil.
 func (j *job) succeeded() call {
-	if j == nil || !j.over() || j.err != nil {
+	if j == nil || !j.over() {
 		return noCall
 	}
-	return j.call
+	return j.outcome
 }
 
 // pursue has that call under way for a worker, and no other.
-func (t *term) pursue(ctx context.Context, name string, f *facts, c call, deadline time.Time) {
+func (t *term) pursue(ctx context.Context, name string, f *facts, c call) {
 	if c == lastCall {
 		return
 	}
@@ -67,7 +67,7 @@ func (t *term) pursue(ctx context.Context, name string, f *facts, c call, deadli
 		case !last.over():
 			// A hold's deadline ends with the hold, and the last saves must go on then.
 			stopping := !last.deadline.IsZero() && time.Until(last.deadline) < lastSave
-			if last.call != c || !deadline.Equal(last.deadline) && !stopping {
+			if last.call != c || !f.deadline.Equal(last.deadline) && !stopping {
 				last.cancel()
 			}
 			return
@@ -78,21 +78,27 @@ func (t *term) pursue(ctx context.Context, name string, f *facts, c call, deadli
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	j := &job{call: c, deadline: deadline, cancel: cancel, ended: make(chan struct{})}
+	j := &job{call: c, deadline: f.deadline, cancel: cancel, ended: make(chan struct{})}
 	t.jobs[name] = j
 	go func() {
 		defer close(j.ended)
 		defer cancel()
+		var err error
 		switch c {
 		case drainCall:
-			j.err = t.drain(ctx, name, f, deadline)
+			err = t.drain(ctx, name, f)
 		case uncordonCall:
-			j.err = t.uncordon(ctx, name, f)
+			err = t.uncordon(ctx, name, f)
 		default:
-			j.err = t.forget(ctx, name, f)
+			err = t.forget(ctx, name, f)
 		}
-		if j.err != nil && ctx.Err() == nil {
-			t.tell(name, f, corev1.EventTypeWarning, "StetCallFailed", j.err.Error())
+		switch {
+		case err == nil:
+			j.outcome = c
+		case c == drainCall && connect.CodeOf(err) == connect.CodeNotFound:
+			j.outcome = missedCall
+		case ctx.Err() == nil:
+			t.tell(name, f, corev1.EventTypeWarning, "StetCallFailed", err.Error())
 			_ = timers.Sleep(ctx, callAgain) // The job ends either way.
 		}
 	}()
@@ -107,11 +113,11 @@ func (n Nodes) tell(name string, f *facts, kind, reason, message string) {
 }
 
 // drain returns nil once the worker may be switched off. Only a deadline stops an actor that cannot move.
-func (n Nodes) drain(ctx context.Context, name string, f *facts, deadline time.Time) error {
-	req, message := &v1.DrainRequest{Nodes: []string{name}}, "The node's actors are being moved, as "+cmp.Or(f.leaving, "it is deleted")
-	if !deadline.IsZero() {
-		req.Timeout, req.Force = durationpb.New(max(time.Until(deadline)-lastSave, 0)), true
-		message += ". It will be gone at " + deadline.UTC().Format(time.RFC3339)
+func (n Nodes) drain(ctx context.Context, name string, f *facts) error {
+	req, message := &v1.DrainRequest{Nodes: []string{name}}, "The node's actors are being moved, as "+f.leaving
+	if !f.deadline.IsZero() {
+		req.Timeout, req.Force = durationpb.New(max(time.Until(f.deadline)-lastSave, 0)), true
+		message += ". It will be gone at " + f.deadline.UTC().Format(time.RFC3339)
 	}
 	n.tell(name, f, corev1.EventTypeNormal, "StetDraining", message)
 	var waited string
@@ -128,7 +134,6 @@ func (n Nodes) drain(ctx context.Context, name string, f *facts, deadline time.T
 	switch {
 	case err == nil:
 		n.tell(name, f, corev1.EventTypeNormal, "StetDrained", "The node has no actor left")
-	case connect.CodeOf(err) == connect.CodeNotFound: // It has never joined.
 	case connect.CodeOf(err) == connect.CodeAborted: // The worker's state then tells whether it is empty.
 		n.tell(name, f, corev1.EventTypeWarning, "StetDrainAborted", err.Error())
 	default:

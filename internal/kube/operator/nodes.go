@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 	"k8s.io/client-go/informers"
 	listers "k8s.io/client-go/listers/core/v1"
 
-	"github.com/stet-run/stet/client"
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
 )
@@ -26,15 +27,29 @@ const (
 	passEvery = 500 * time.Millisecond
 	// listTime bounds the wait for Stet's list of nodes. That asks every store node, so listEvery spaces the lists that no hold waits for.
 	listTime, listEvery = 5 * time.Second, 5 * time.Second
+	// templateEvery spaces the reads of the holds' template.
+	templateEvery = 2 * time.Second
+	// maxFreshReads bounds the nodes that one pass reads past the caches, so that an upgrade of all holds delays no drain.
+	maxFreshReads = 25
 )
+
+// API is the part of a client.Client that [Nodes] needs.
+type API interface {
+	Nodes(ctx context.Context) ([]*v1.Node, error)
+	DrainWith(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error
+	Uncordon(ctx context.Context, nodes []string) error
+	RemoveNode(ctx context.Context, name string) error
+	Revoke(ctx context.Context, role, name string) error
+}
 
 // Nodes makes a node's drain Stet's drain.
 //
 // A drain skips the workers' pods, as they are a DaemonSet's. So each of their nodes also gets a hold: a pod that any drain evicts
-// and waits for, and that does not end by itself. Nodes deletes it once the worker is empty.
+// and waits for, and that does not end by itself. Nodes leaves a node without one only once Stet has just said that the worker
+// has no actor and no follower's only cut, and can take none. Until then it only replaces a hold, on a node that it has just found to stay.
 type Nodes struct {
 	Release
-	Stet *client.Client
+	Stet API
 	// Taints lists the keys that mean that a node is leaving, each with the time that it then has left, or 0 if it waits for its pods.
 	Taints map[string]time.Duration
 	// Events is the part of a record.EventRecorder that it needs.
@@ -51,9 +66,10 @@ type term struct {
 	// ledger lists the workers that the release has had, until they are forgotten. It is nil while it must be read again.
 	ledger *corev1.ConfigMap
 	jobs   map[string]*job
-	// noticed has the time at which each node's taints were first seen.
-	noticed  map[[2]string]time.Time
-	listedAt time.Time
+	// noticed has the time at which each sign of a node's departure was first seen, by worker and sign. Older is that of the last pass.
+	noticed, older       map[[2]string]time.Time
+	template             *holdTemplate
+	listedAt, templateAt time.Time
 }
 
 // Run works until ctx ends.
@@ -86,31 +102,31 @@ func (t *term) pass(ctx context.Context) error {
 	if err := t.readLedger(ctx); err != nil {
 		return err
 	}
-	all, deadlines := t.survey()
+	templateErr := t.readTemplate(ctx)
+	all := t.survey()
 	listErr := t.list(ctx, all)
-	plans, entries := map[string]plan{}, map[string]string{}
-	for name, f := range all {
-		if plans[name] = f.plan(); plans[name].entry != unlisted {
-			entries[name] = string(plans[name].entry)
+	plans, readErr := t.decide(ctx, all)
+	entries := map[string]string{}
+	for name, p := range plans {
+		if p.entry != unlisted {
+			entries[name] = string(p.entry)
 		}
 	}
 	if err := t.writeLedger(ctx, entries); err != nil {
 		return err
 	}
 	for name, f := range all {
-		if plans[name].call != uncordonCall || !plans[name].hold || f.hold != nil { // No actor comes to a node that nothing holds.
-			t.pursue(ctx, name, f, plans[name].call, deadlines[name])
-		}
+		t.pursue(ctx, name, f, plans[name].call)
 	}
-	return errors.Join(listErr, t.tendHolds(ctx, all, plans))
+	return errors.Join(templateErr, listErr, readErr, t.tendHolds(ctx, all, plans))
 }
 
-// survey returns what Kubernetes knows, by worker.
-func (t *term) survey() (all map[string]*facts, deadlines map[string]time.Time) {
-	all, deadlines = map[string]*facts{}, map[string]time.Time{}
+// survey returns what the caches know, by worker.
+func (t *term) survey() map[string]*facts {
+	all := map[string]*facts{}
 	of := func(name string) *facts {
 		if all[name] == nil {
-			all[name] = &facts{entry: entry(t.ledger.Data[name]), done: t.jobs[name].succeeded()}
+			all[name] = &facts{entry: entry(t.ledger.Data[name]), holds: holds{template: t.template}, done: t.jobs[name].succeeded()}
 		}
 		return all[name]
 	}
@@ -119,38 +135,81 @@ func (t *term) survey() (all map[string]*facts, deadlines map[string]time.Time) 
 	}
 	pods, _ := t.pods.List(labels.Everything()) // A cache does not fail.
 	for _, pod := range pods {
-		switch component := pod.Labels[componentLabel]; {
+		switch name := workerName(pod.Spec.NodeName); {
 		case pod.Spec.NodeName == "":
-		case component == string(pki.Worker):
-			of(workerName(pod.Spec.NodeName)).hasWorker = true
-		case component == holdComponent:
-			of(workerName(pod.Spec.NodeName)).hold = pod
+		case pod.Labels[componentLabel] == string(pki.Worker):
+			of(name).hasWorker = true
+		case pod.Name == t.holdName(mainSlot, name):
+			of(name).main = pod
+		case pod.Name == t.holdName(spareSlot, name):
+			of(name).spare = pod
 		}
 	}
 	nodes, _ := t.nodes.List(labels.Everything())
-	noticed := map[[2]string]time.Time{}
 	for _, node := range nodes {
-		name := workerName(node.Name)
-		if f := all[name]; f != nil {
+		if f := all[workerName(node.Name)]; f != nil {
 			f.node = node
-			f.leaving, deadlines[name] = departure(node, f.hold, t.Taints, func(taint string) time.Time {
-				key := [2]string{name, taint}
-				if noticed[key] = t.noticed[key]; noticed[key].IsZero() {
-					noticed[key] = time.Now()
-				}
-				return noticed[key]
-			})
+			f.hasWorker = f.hasWorker || node.Labels[workerLabel] == "true" // An upgrade leaves it without a pod for a moment.
 		}
 	}
-	t.noticed = noticed
-	return all, deadlines
+	t.noticed, t.older = map[[2]string]time.Time{}, t.noticed
+	for name, f := range all {
+		t.noteDeparture(name, f)
+	}
+	return all
+}
+
+func (t *term) noteDeparture(name string, f *facts) {
+	f.departure = f.findDeparture(t.Taints, func(sign string) time.Time {
+		key := [2]string{name, sign}
+		t.noticed[key] = cmp.Or(t.noticed[key], t.older[key], time.Now())
+		return t.noticed[key]
+	})
+}
+
+// decide returns each worker's plan. One that needs a fresh read, and gets none, changes nothing.
+func (t *term) decide(ctx context.Context, all map[string]*facts) (plans map[string]plan, err error) {
+	plans = map[string]plan{}
+	reads := 0
+	for name, f := range all {
+		plans[name] = f.plan()
+		if !f.needsFreshRead(plans[name]) {
+			continue
+		}
+		plans[name] = plan{entry: f.entry, call: lastCall}
+		if reads == maxFreshReads {
+			continue
+		}
+		reads++
+		if failure := t.readAfresh(ctx, name, f); failure != nil {
+			err = cmp.Or(err, fmt.Errorf("read the node %s: %w", f.node.Name, failure))
+			continue
+		}
+		t.noteDeparture(name, f)
+		plans[name] = f.plan()
+	}
+	return plans, err
+}
+
+// readAfresh replaces the holds and then the node with the API server's. A drain that marks the node after that finds those holds.
+func (n Nodes) readAfresh(ctx context.Context, name string, f *facts) error {
+	h, err := n.readHolds(ctx, name)
+	if err != nil {
+		return err
+	}
+	node, err := n.Kube.CoreV1().Nodes().Get(ctx, f.node.Name, metav1.GetOptions{})
+	if err != nil {
+		return err
+	}
+	f.main, f.spare, f.node = h.main, h.spare, node
+	return nil
 }
 
 // list adds what Stet knows, if any plan depends on that.
 func (t *term) list(ctx context.Context, all map[string]*facts) error {
 	needed, due := false, time.Since(t.listedAt) >= listEvery
 	for _, f := range all {
-		needed = needed || due && f.node == nil || f.done == drainCall && (due || f.hold != nil)
+		needed = needed || f.wantsList(due)
 	}
 	if !needed {
 		return nil

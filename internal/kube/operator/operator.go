@@ -29,6 +29,9 @@ import (
 	"github.com/stet-run/stet/internal/cli/join"
 )
 
+// workerLabel is "true" on the nodes that the chart gives a worker.
+const workerLabel = "stet.run/worker"
+
 // The chart puts these on each of its pods.
 const (
 	releaseLabel   = "app.kubernetes.io/instance"
@@ -61,6 +64,8 @@ func workerName(node string) string {
 // Config describes one replica.
 type Config struct {
 	Release
+	// IssuerKube is a client with a rate limit of its own. Workers that ask again and again must not delay the holds that they wait for.
+	IssuerKube kubernetes.Interface
 	// Pod is the replica's own name.
 	Pod string
 	// OwnStore says that the chart runs Stet's own store.
@@ -99,9 +104,12 @@ func Run(ctx context.Context, c Config, l net.Listener) error {
 	events.StartRecordingToSink(&typedcorev1.EventSinkImpl{Interface: c.Kube.CoreV1().Events("")})
 	nodes := Nodes{Release: c.Release, Stet: stet, Taints: c.Taints, Events: events.NewRecorder(scheme.Scheme, corev1.EventSource{Component: c.object("operator")})}
 
+	gate := nodes
+	gate.Kube = c.IssuerKube
+
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return (&join.Issuer{Cluster: cluster, Lifetime: c.Lifetime, Review: c.Review}).Serve(running, l)
+		return (&join.Issuer{Cluster: cluster, Lifetime: c.Lifetime, Review: gate.Admit}).Serve(running, l)
 	})
 	group.Go(func() error { return c.lead(running, nodes.Run) })
 	if err := group.Wait(); ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -14,7 +15,12 @@ const (
 	serving  entry = "serving"
 	// draining is noted before the drain begins. So an admin's 'stet node drain' of a node that never leaves is not ended here.
 	draining entry = "draining"
+	// evicted is draining for a node without a mark, of whose departure only the eviction of its hold tells.
+	evicted entry = "evicted"
 )
+
+// departing reports whether the operator may have cordoned the worker.
+func (e entry) departing() bool { return e == draining || e == evicted }
 
 // A call is one to Stet's API. A worker has one under way at most.
 type call int
@@ -24,6 +30,8 @@ const (
 	drainCall
 	uncordonCall
 	forgetCall
+	// missedCall is the outcome of a drainCall for a worker that has not joined. It has cordoned nothing.
+	missedCall
 	// lastCall, in a plan, leaves the last one as it is.
 	lastCall
 )
@@ -31,17 +39,16 @@ const (
 // facts are all that is known of one worker and its node.
 type facts struct {
 	entry entry
-	// node is nil once it is gone, and hold if the node has no such pod.
+	// node is nil once it is gone.
 	node *corev1.Node
-	hold *corev1.Pod
-	// hasWorker says that the node has a worker's pod.
+	holds
+	// hasWorker says that the node has a worker's pod, or is to get the next.
 	hasWorker bool
-	// leaving says why the node is on its way out, or is empty.
-	leaving string
-	// listed says that Stet has listed its nodes, and state is the worker's in that list, or empty.
+	departure
+	// listed says that Stet has listed its nodes in this pass, and state is the worker's in that list, or empty.
 	listed bool
 	state  string
-	// done is the last call, if that had succeeded before the list was asked for.
+	// done is the outcome of the last call, if that had succeeded before the list was asked for.
 	done call
 }
 
@@ -49,79 +56,159 @@ type facts struct {
 type plan struct {
 	entry entry
 	call  call
-	// hold says whether the node is to have a pod that holds it.
-	hold bool
+	holdChange
 }
 
-func (f facts) plan() plan {
-	switch {
-	case f.node == nil:
-		return f.planGone()
-	case f.entry == unlisted && !f.hasWorker:
-		return plan{}
-	case f.leaving != "":
-		return f.planLeaving()
-	case f.entry == draining && f.done != uncordonCall:
-		return plan{draining, uncordonCall, f.hasWorker}
+// absent reports whether Stet has just said that the worker runs nothing, as it is down or not known.
+func (f *facts) absent() bool { return f.listed && (f.state == "" || f.state == "down") }
+
+// vacated reports whether the worker has no actor and no follower's only cut, and can take none.
+// Only then is a node left without a hold.
+func (f *facts) vacated() bool {
+	if f.absent() && (f.node == nil || !f.hasWorker) {
+		return true // Nothing will start it again.
 	}
-	return plan{serving, noCall, f.hasWorker}
+	cordoned := f.leaving != "" && f.done == drainCall
+	return cordoned && f.listed && (f.state == "drained" || f.state == "down")
 }
 
-func (f facts) planGone() plan {
+// wantsList reports whether the plan depends on Stet's list. Due says that the last one is old.
+func (f *facts) wantsList(due bool) bool {
+	held := len(f.all()) > 0
+	if f.leaving != "" {
+		return due || held && f.done == drainCall
+	}
+	return due && held && !f.hasWorker
+}
+
+// needsFreshRead reports whether p takes the node to have no mark, in a way that a cache that lags would make harmful.
+func (f *facts) needsFreshRead(p plan) bool {
+	return f.node != nil && !f.marked && (f.entry.departing() || p.entry.departing() || len(p.release) > 0)
+}
+
+func (f *facts) plan() plan {
+	var p plan
 	switch {
-	case f.entry == unlisted || f.done == forgetCall:
+	case f.entry == unlisted && (f.node == nil || !f.hasWorker && len(f.all()) == 0):
+		return plan{}
+	case f.node == nil:
+		p = f.planGone()
+	case f.leaving != "":
+		p = f.planLeaving()
+	default:
+		p = f.planStaying()
+	}
+	if f.vacated() {
+		p.holdChange = holdChange{release: f.all()}
+	}
+	return p
+}
+
+func (f *facts) planGone() plan {
+	switch {
+	case f.done == forgetCall:
 		return plan{}
 	case !f.listed:
 		return plan{entry: f.entry, call: lastCall}
-	case f.state == "" || f.state == "down":
+	case f.absent():
 		return plan{entry: f.entry, call: forgetCall}
 	}
-	return f.planLeaving() // Its machine still runs.
+	return plan{entry: draining, call: f.nextDrain()} // Its machine still runs.
 }
 
-// planLeaving lets go of the node only when Stet itself says that the worker has nothing left.
-func (f facts) planLeaving() plan {
+func (f *facts) planLeaving() plan {
+	p := plan{entry: evicted, call: f.nextDrain()}
+	if f.marked {
+		p.entry = draining
+	}
+	if f.listed && !f.absent() {
+		p.holdChange = f.supply()
+	}
+	return p
+}
+
+// nextDrain repeats a drain that has returned, if Stet's list does not bear it out.
+func (f *facts) nextDrain() call {
+	returned := f.done == drainCall || f.done == missedCall
+	if returned && (!f.listed || f.state == "" || f.vacated()) {
+		return lastCall
+	}
+	return drainCall
+}
+
+func (f *facts) planStaying() plan {
+	p := plan{entry: f.entry}
+	if f.hasWorker {
+		p.holdChange = f.renew()
+	}
 	switch {
-	case f.done != drainCall:
-	case !f.listed:
-		return plan{draining, lastCall, f.hold != nil}
-	case f.state == "" || f.state == "drained" || f.state == "down":
-		return plan{draining, lastCall, false}
+	case !f.entry.departing():
+		p.entry = serving
+	case f.done != uncordonCall:
+		if !f.hasWorker || slices.ContainsFunc(f.all(), awaitsEviction) { // No actor comes to a node that nothing holds.
+			p.call = uncordonCall
+		}
+	case len(f.evictions()) > 0: // Under another entry, the eviction that was called off would count as a new one.
+		p.call = lastCall
+	default:
+		p.entry = serving
 	}
-	return plan{draining, drainCall, f.hold != nil}
+	return p
 }
 
-// departure returns why a node is leaving, or nothing, and by when it will be gone, if that is known.
-// Taints is as in [Nodes]. Seen gives the time at which a taint was first seen.
-func departure(node *corev1.Node, hold *corev1.Pod, taints map[string]time.Duration, seen func(key string) time.Time) (why string, deadline time.Time) {
-	by := func(t time.Time) {
-		if deadline.IsZero() || t.Before(deadline) {
-			deadline = t
-		}
+const (
+	// condemnedTaint is on all old nodes of one of EKS's managed groups while that is replaced. EKS then evicts one node's pods
+	// at a time, and cordons it only afterwards. So the taint is a mark only once the node's hold is evicted.
+	condemnedTaint = "eks.amazonaws.com/nodegroup"
+	// goneTime is the least for which Kubernetes leaves the pods of a deleted Node, before it ends them without grace.
+	goneTime = 40 * time.Second
+)
+
+// A departure says that a node is on its way out, unless it is zero.
+type departure struct {
+	// leaving says why.
+	leaving string
+	// marked says that the Node itself shows it.
+	marked bool
+	// deadline is when the node will be gone, if that is known.
+	deadline time.Time
+}
+
+func (d *departure) endBy(t time.Time) {
+	if d.deadline.IsZero() || t.Before(d.deadline) {
+		d.deadline = t
 	}
-	if node.Spec.Unschedulable {
-		why = "it is cordoned"
+}
+
+// findDeparture reads the node and its holds. Taints is as in [Nodes]. Seen gives the time at which a sign was first seen.
+func (f *facts) findDeparture(taints map[string]time.Duration, seen func(sign string) time.Time) (d departure) {
+	if f.node == nil {
+		return departure{leaving: "it is deleted", marked: true, deadline: seen("").Add(goneTime)}
 	}
-	if node.DeletionTimestamp != nil {
-		why = "it is being deleted"
+	evictions := f.evictions()
+	if f.node.Spec.Unschedulable {
+		d.leaving = "it is cordoned"
 	}
-	for _, taint := range node.Spec.Taints {
-		notice, ok := taints[taint.Key]
-		if ok {
-			why = "it has the taint " + taint.Key
+	if f.node.DeletionTimestamp != nil {
+		d.leaving = "it is being deleted"
+	}
+	for _, taint := range f.node.Spec.Taints {
+		notice, listed := taints[taint.Key]
+		if listed || taint.Key == condemnedTaint && (len(evictions) > 0 || f.entry.departing()) {
+			d.leaving = "it has the taint " + taint.Key
 		}
 		if notice > 0 {
-			by(seen(taint.Key).Add(notice))
+			d.endBy(seen(taint.Key).Add(notice))
 		}
 	}
-	// Whoever has evicted the hold waits until its deletionTimestamp, which is the end of its grace period.
-	if why != "" && hold != nil && hold.DeletionTimestamp != nil && !released(hold) {
-		by(hold.DeletionTimestamp.Time)
+	d.marked = d.leaving != ""
+	switch {
+	case d.marked:
+		for _, end := range evictions {
+			d.endBy(end)
+		}
+	case len(evictions) > 0 && f.entry != draining: // Otherwise the mark has been lifted, which calls the eviction off.
+		d.leaving = "its hold is evicted" // It has no deadline, as nothing says that the machine will go.
 	}
-	return why, deadline
-}
-
-// released reports whether a pod is being deleted without any grace.
-func released(pod *corev1.Pod) bool {
-	return pod.DeletionGracePeriodSeconds != nil && *pod.DeletionGracePeriodSeconds == 0
+	return d
 }

@@ -59,7 +59,7 @@ func TestOnlyTheReleasesOwnPodsGetABundle(t *testing.T) {
 		"stet ns:r-worker job job":                  "does not belong to the DaemonSet r-worker",
 		"stet ns:r-controller r-store-2 r-store-2":  "does not belong to the StatefulSet r-controller",
 	} {
-		holder, err := release.Review(t.Context(), token)
+		holder, _, err := release.review(t.Context(), token)
 		if got := fmt.Sprint(holder, err); !strings.Contains(got, want) || errors.Is(err, join.ErrRefused) == strings.HasPrefix(want, "{") {
 			t.Errorf("%s: want %s, got %s", token, want, got)
 		}

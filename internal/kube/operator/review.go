@@ -28,29 +28,29 @@ func refuse(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", join.ErrRefused, fmt.Sprintf(format, args...))
 }
 
-// Review returns the node that a service account's token stands for. The account gives its role, and the pod to which the token
-// is bound gives its name: for a worker, that of the pod's node.
-func (r Release) Review(ctx context.Context, token string) (join.Holder, error) {
+// review returns the holder that a service account's token stands for, and its Node. The account gives its role, and the pod
+// to which the token is bound gives its name: for a worker, that of the pod's node.
+func (r Release) review(ctx context.Context, token string) (join.Holder, *corev1.Node, error) {
 	role, pod, err := r.podOf(ctx, token)
 	if err != nil {
-		return join.Holder{}, err
+		return join.Holder{}, nil, err
 	}
 	node, err := r.Kube.CoreV1().Nodes().Get(ctx, pod.Spec.NodeName, metav1.GetOptions{})
 	if err != nil {
-		return join.Holder{}, fmt.Errorf("the node of the pod %s: %w", pod.Name, err)
+		return join.Holder{}, nil, fmt.Errorf("the node of the pod %s: %w", pod.Name, err)
 	}
 	holder := join.Holder{Role: role, Zone: node.Labels[corev1.LabelTopologyZone]}
 	if role != pki.Worker {
 		holder.Name = strings.TrimPrefix(pod.Name, r.object(""))
 		holder.Hosts = append([]string{r.podHost(pod.Name)}, strings.Fields(pod.Annotations[hostsAnnotation])...)
-		return holder, nil
+		return holder, node, nil
 	}
 	i := slices.IndexFunc(node.Status.Addresses, func(a corev1.NodeAddress) bool { return a.Type == corev1.NodeInternalIP })
 	if i < 0 {
-		return join.Holder{}, fmt.Errorf("the node %s has no InternalIP, at which the cluster would reach its worker", node.Name)
+		return join.Holder{}, nil, fmt.Errorf("the node %s has no InternalIP, at which the cluster would reach its worker", node.Name)
 	}
 	holder.Name, holder.Hosts = workerName(node.Name), []string{node.Status.Addresses[i].Address}
-	return holder, nil
+	return holder, node, nil
 }
 
 // podOf returns the pod to which a token is bound, if the chart has made that for a role.
