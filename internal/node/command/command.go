@@ -110,6 +110,8 @@ type note struct {
 	Confirmed *position `cbor:",omitempty"`
 	Taken     taking    `cbor:",omitzero"`
 	Exit      *int      `cbor:",omitempty"`
+	// Ended is when Exit was set, in Unix nanoseconds, and later than every start before. Release 7 kept none.
+	Ended int64 `cbor:",omitempty"`
 	// Delivered says that such a reader has come to the exit code.
 	Delivered bool `cbor:",omitempty"`
 	// Owned says that a background command has had an owner, and has not given up waiting for one.
@@ -295,9 +297,13 @@ func (c *Command) keep() {
 		c.check(err)
 		return
 	}
-	c.set.withTally(func(t *tally) { t.count(c.Info) }) // Before any caller can have the exit code.
+	var ended int64
+	c.set.withTally(func(t *tally) { // Before any caller can have the exit code.
+		t.count(c.Info)
+		ended = max(time.Now().UnixNano(), t.Now.Started+1)
+	})
 	c.mu.Lock()
-	c.now.Exit = &code
+	c.now.Exit, c.now.Ended = &code, ended
 	c.noteLocked()
 	c.mu.Unlock()
 	c.set.retire(c)

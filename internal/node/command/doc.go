@@ -31,11 +31,11 @@ package command
 // once a background command has ended, an error.
 //
 // An actor has up to 255 running commands, and four if it has used up its share of its worker's disk. Of those that have ended
-// it keeps 256, with up to 64 MiB of output: the newest, and last those whose exec or RunCommand has had the exit code. For a
-// minute it also keeps any whose owner has yet to come for the rest. A process that a command leaves behind, as with nohup
-// server &, stays in the actor. What it then writes to the command's output is thrown away. Such outputs use the places of
-// commands, and if a new one finds none, the one that has been silent for longest is closed. A terminal is hung up when its
-// command ends.
+// it keeps 256, with up to 64 MiB of output. Those whose exec or RunCommand has had the exit code go first, and then those that
+// ended first. For a minute it also keeps any whose owner has yet to come for the rest. A process that a command leaves behind,
+// as with nohup server &, stays in the actor. What it then writes to the command's output is thrown away. Such outputs use the
+// places of commands, and if a new one finds none, the one that has been silent for longest is closed. A terminal is hung up
+// when its command ends.
 //
 // If the actor's working directory has been removed, a command that names none runs in its user's home, or else in /. If over
 // two of the actor's threads want each of its processors, a command has the nice value -20 for its first second, and a file

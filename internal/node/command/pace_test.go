@@ -244,3 +244,32 @@ func TestALookAtARunningCommandDoesNotCostItsExitCode(t *testing.T) {
 		}
 	})
 }
+
+func TestALongJobThatHasJustEndedOutlastsThoseThatEndedBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := NewSet(t.Context(), Config{Dir: t.TempDir(), Epoch: 1, Fail: func(err error) { t.Error(err) }, Spawn: func(context.Context, Spec) (Process, error) {
+			return &script{writes: make(chan write)}, nil
+		}})
+		defer set.Close()
+		begin := func(id string) *Command {
+			c, err := set.Start(Spec{ID: id, Args: []string{"x"}, Background: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return c
+		}
+		end := func(c *Command) {
+			close(c.process.(*script).writes)
+			synctest.Wait()
+		}
+		job := begin("job")
+		for n := range maxEnded + 3 {
+			if end(begin(fmt.Sprint(n))); n == maxEnded {
+				end(job)
+			}
+		}
+		if set.Get("job") == nil || set.Get("2") != nil {
+			t.Errorf("the job is kept: %v, and one of the first to end: %v", set.Get("job") != nil, set.Get("2") != nil)
+		}
+	})
+}

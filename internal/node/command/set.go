@@ -438,17 +438,17 @@ func (c *Command) awaitThaw() error {
 	return context.Cause(c.set.ctx)
 }
 
-// retire frees the process of a command that has ended, and the oldest such commands beyond the limits.
+// retire frees the process of a command that has ended, and beyond the limits those that have ended first.
 // Those whose owner has had the exit code in the foreground go first.
 func (s *Set) retire(ended *Command) {
 	_ = ended.process.Retire() // It fails only as the instance ends, and the next one tries again.
 	var read, unread []*Command
 	var size int64
 	spared := s.awaited()
-	for _, c := range s.List() {
+	for _, c := range s.listEnded() {
 		c.mu.Lock()
 		switch {
-		case c.now.Exit == nil || c.readers > 0 || c == ended || slices.Contains(spared, c):
+		case c.readers > 0 || c == ended || slices.Contains(spared, c):
 		case c.now.Delivered:
 			read, size = append(read, c), size+min(c.journal.End(), journalLimit)
 		default:
@@ -462,12 +462,25 @@ func (s *Set) retire(ended *Command) {
 	}
 }
 
-// awaited returns the newest commands that have ended in the foreground, and whose owners may yet come for the rest of their output.
-func (s *Set) awaited() []*Command {
-	found := slices.DeleteFunc(s.List(), func(c *Command) bool {
+// listEnded returns the commands that have ended, in that order.
+func (s *Set) listEnded() []*Command {
+	ends := map[*Command]int64{}
+	ended := slices.DeleteFunc(s.List(), func(c *Command) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return c.now.Exit == nil || c.Background || c.now.Delivered || c.readers == 0 && c.sinceLocked(c.unread) >= abandonAfter
+		ends[c] = cmp.Or(c.now.Ended, c.Started)
+		return c.now.Exit == nil
+	})
+	slices.SortStableFunc(ended, func(a, b *Command) int { return cmp.Compare(ends[a], ends[b]) })
+	return ended
+}
+
+// awaited returns the newest commands that have ended in the foreground, and whose owners may yet come for the rest of their output.
+func (s *Set) awaited() []*Command {
+	found := slices.DeleteFunc(s.listEnded(), func(c *Command) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.Background || c.now.Delivered || c.readers == 0 && c.sinceLocked(c.unread) >= abandonAfter
 	})
 	return found[max(0, len(found)-maxRunning):]
 }
