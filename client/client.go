@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -78,10 +79,14 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 // retryStream is retry for a stream. An attempt that has had a message sets served, however brief it was.
 func (c *Client) retryStream(ctx context.Context, try func(served *bool) error) error {
 	giveUp, attempts := time.Now().Add(patience), 0
+	answered, _ := inSeries(ctx).Value(seriesKey{}).(*atomic.Bool)
 	return retry.Do(ctx, 10*time.Millisecond, 250*time.Millisecond, func() error {
 		began, served := time.Now(), false
 		attempts++
 		err := try(&served)
+		if err == nil || served {
+			answered.Store(true)
+		}
 		if err == nil {
 			return nil
 		}
@@ -99,7 +104,7 @@ func (c *Client) retryStream(ctx context.Context, try func(served *bool) error) 
 		}
 		// Timeouts may mean a busy machine. Refusals from all at the outset mean no cluster.
 		down, ok := errors.AsType[*rpc.UnreachableError](err)
-		refused := ok && attempts == 1 && !slices.ContainsFunc(down.Errs, isTimeout)
+		refused := ok && attempts == 1 && !answered.Load() && !slices.ContainsFunc(down.Errs, isTimeout)
 		if !rpc.Passing(err) || refused || time.Now().After(giveUp) {
 			return retry.Stop(plainError{err})
 		}
@@ -108,6 +113,16 @@ func (c *Client) retryStream(ctx context.Context, try func(served *bool) error) 
 		}
 		return err
 	})
+}
+
+type seriesKey struct{}
+
+// inSeries makes the calls under the result count as one: once any has had an answer, refusals no longer mean that there is no cluster.
+func inSeries(ctx context.Context) context.Context {
+	if ctx.Value(seriesKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, seriesKey{}, new(atomic.Bool))
 }
 
 func isTimeout(err error) bool {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,4 +85,35 @@ func TestACallThatTheControllersLackSaysToUpgradeThem(t *testing.T) {
 	if text := (plainError{err}).Error(); !strings.Contains(text, "upgrade") {
 		t.Errorf("it says %q", text)
 	}
+}
+
+// A restartingCluster refuses the connections of some looks at an actor, which has exited by the fourth.
+type restartingCluster struct {
+	stetv1connect.StetServiceClient
+	looks, refused int
+}
+
+func (r *restartingCluster) Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
+	switch r.looks++; r.looks {
+	case r.refused:
+		return nil, connect.NewError(connect.CodeUnavailable, &rpc.UnreachableError{Errs: []error{syscall.ECONNREFUSED}})
+	case 4:
+		return connect.NewResponse(&v1.InspectResponse{Actor: &v1.Actor{ExitCode: new(int32(7))}}), nil
+	}
+	return connect.NewResponse(&v1.InspectResponse{Actor: &v1.Actor{}}), nil
+}
+
+func TestAWaitGivesUpAtRefusedConnectionsOnlyBeforeItsFirstAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controllers, err := rpc.NewControllers(anonymous{}, []string{"127.0.0.1:1"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for refused, want := range map[int]int32{1: 0, 2: 7} {
+			c := &Client{controllers: transport{Controllers: controllers}, api: &restartingCluster{refused: refused}}
+			if a, err := c.Wait(t.Context(), "a"); a.GetExitCode() != want || (err == nil) != (want != 0) {
+				t.Errorf("a refusal of look %d gave %v, %v", refused, a, err)
+			}
+		}
+	})
 }

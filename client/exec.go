@@ -79,7 +79,7 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	if len(e.Args) == 0 && (len(e.Env) > 0 || e.Dir != "" || e.User != "") {
 		return 0, errors.New("a command that runs already keeps its environment, directory and user: leave them out to attach")
 	}
-	ctx, cancel := context.WithCancel(about(rpc.WithBegan(ctx), e.Actor))
+	ctx, cancel := context.WithCancel(about(inSeries(rpc.WithBegan(ctx)), e.Actor))
 	defer cancel()
 	s := &session{Exec: e, requestID: rand.Text(), ephemeral: e.Session == ""}
 	s.Session = cmp.Or(e.Session, rand.Text()[:12])

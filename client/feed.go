@@ -22,6 +22,7 @@ func (c *Client) readFeed(ctx context.Context, req *v1.ReadFeedRequest) (*v1.Rea
 // An empty tenant is the caller's own. With follow it waits for more until ctx ends.
 func (c *Client) Feed(ctx context.Context, tenant string, after uint64, follow bool) iter.Seq2[*v1.FeedRecord, error] {
 	return func(yield func(*v1.FeedRecord, error) bool) {
+		ctx := inSeries(ctx)
 		for after, more := after, true; more; {
 			page, err := c.readFeed(ctx, &v1.ReadFeedRequest{Tenant: tenant, After: after, Wait: follow})
 			if err != nil {

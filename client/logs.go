@@ -30,6 +30,7 @@ func (c *Client) Events(ctx context.Context, name string, follow bool, emit func
 	if name != "" {
 		return c.records(ctx, c.api.Events, name, follow, emit)
 	}
+	ctx = inSeries(ctx)
 	cursors, err := c.pastEvents(ctx, emit)
 	if err != nil || !follow {
 		return err

@@ -20,6 +20,7 @@ var ErrUnsent = errors.New("the last bytes of connections that it had closed may
 // With [ErrUnsent] it returns the actor too. It fails with [connect.CodeNotFound] if the actor is removed, also if another has taken the name.
 func (c *Client) Wait(ctx context.Context, name string) (*v1.Actor, error) {
 	var id string
+	ctx = inSeries(ctx)
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		a, err := c.Inspect(ctx, name)
 		switch {
