@@ -40,6 +40,13 @@ func testAnImagesHomeAndPath(c *localtest.Cluster, u user) {
 	u.login("echo $HOME $PATH", map[string]string{"HOME": "/tmp", "PATH": "/own"}).want("/tmp /own:/usr/games:/bin\nexit status 0")
 }
 
+func testUploadsForAUserWithoutAnAccount(_ *localtest.Cluster, u user) {
+	u = u.create("")
+	u.want("POST /files?path=/opt/new/a&username=54321", "x", 200, "")
+	u.want("POST /files?path=/opt/other/b&username=54321:54322", "x", 200, "")
+	u.start("cd /opt/new; echo $(stat -c %u:%g . a ../other/b)").want("54321:0 54321:0 54321:54322\nexit status 0")
+}
+
 func (u user) uploadForm(files map[string]string) (status int) {
 	u.t.Helper()
 	var body bytes.Buffer

@@ -38,8 +38,11 @@ func isDenied(err error) bool {
 // These scripts give a user what that user has no right to make: the missing directories of a path, or a file. Their second argument is from [printfFormat].
 const (
 	takePath = `p=$(printf "$2."); p=${p%.}; `
-	giveDirs = takePath + `o=$1:$(id -g -- "$1"); make() { [ -d "$1/" ] || { make "${1%/*}" && mkdir -p "$1" && chown -- "$o" "$1"; }; }; make "$p"`
-	giveFile = takePath + `chown -- "$1:$(id -g -- "$1")" "$p"`
+	// As for a command, a user may name its group, and a number without an account has root's.
+	takeOwner = `u=${1%%:*}; case $u in *[!0-9]*) g=$(id -g -- "$u");; *) g=$(id -g -- "$u" 2>/dev/null || echo 0);; esac; ` +
+		`case $1 in *:*) g=${1#*:};; esac; o=$u:$g; `
+	giveDirs = takePath + takeOwner + `make() { [ -d "$1/" ] || { make "${1%/*}" && mkdir -p "$1" && chown -- "$o" "$1"; }; }; make "$p"`
+	giveFile = takePath + takeOwner + `chown -- "$o" "$p"`
 )
 
 // printfFormat returns what makes printf write the bytes that a file call's path stands for. No argument of a command can hold them all.
