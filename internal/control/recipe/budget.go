@@ -12,7 +12,7 @@ const (
 	// maxPlanned bounds the text that a recipe's variables and directories give, and maxWork the steps, of a few nanoseconds each, that its plan takes.
 	maxPlanned, maxWork = 16 << 20, 256 << 20
 	// These are the work for an entry of an environment or a command, for a byte of a pattern, and for a byte that leaves a nested ${...}.
-	workPerEntry, workPerPattern, workPerLevel = 64, 512, 4
+	workPerEntry, workPerPattern, workPerLevel = 128, 512, 4
 )
 
 var errTooLarge = errors.New("the recipe grows too large once its variables are replaced: use fewer or shorter ones, or put the text in a file")
