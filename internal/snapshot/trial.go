@@ -44,7 +44,9 @@ func (w *Writer) tryRoom(ctx context.Context, base *baseline, u *Upload) error {
 	}
 	err := puts.Wait()
 	for _, key := range keys {
-		deletions.Go(func() error { return w.repo.store.Delete(ctx, key) })
+		deletions.Go(func() error {
+			return blob.Retry(ctx, 0, func(ctx context.Context) error { return w.repo.store.Delete(ctx, key) })
+		})
 	}
 	_ = deletions.Wait() // Or else they are collected.
 	w.mu.Lock()

@@ -1,7 +1,7 @@
 // Package blob is the seam between Stet and an object store with conditional writes.
 //
 // Each call makes one attempt. An error other than [ErrNotFound], [ErrPrecondition], [ErrNotOwner] or
-// [ErrFull] leaves a write's outcome unknown: it may still land later.
+// [ErrFull] leaves a write's outcome unknown: it may still land later. No call waits for ever for a silent server.
 package blob
 
 import (

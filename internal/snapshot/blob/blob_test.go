@@ -47,7 +47,7 @@ func TestCallsLeaveAFailingEndpoint(t *testing.T) {
 		w.WriteHeader(http.StatusInternalServerError)
 	}))
 	defer bad.Close()
-	good := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("v")) }))
+	good := httptest.NewServer(tagged(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("v")) }))
 	defer good.Close()
 	s, err := blob.NewS3(blob.Config{Endpoints: []string{bad.URL, good.URL}, Bucket: "b", AccessKey: "a", SecretKey: "s"})
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 func TestAClientRemembersItsStoreOverARestart(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "store-id")
 	get := func(store string) error {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(blob.StoreHeader, store) }))
+		server := httptest.NewServer(tagged(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(blob.StoreHeader, store) }))
 		defer server.Close()
 		s, err := blob.NewS3(blob.Config{Endpoints: []string{server.URL}, Bucket: "b", AccessKey: "a", SecretKey: "s", IDFile: file})
 		if err == nil {

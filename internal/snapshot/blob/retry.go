@@ -72,7 +72,7 @@ func RetryOn(ctx context.Context, link Link, size int, call func(context.Context
 			last = err
 			return done, backoff.Permanent(err)
 		}
-		limited, cancel := context.WithTimeout(ctx, grace+stretch*(attemptTime+time.Duration(size)*time.Second/slowestRate))
+		limited, cancel := timed(ctx, grace+stretch*(attemptTime+time.Duration(size)*time.Second/slowestRate))
 		defer cancel()
 		if last = call(limited); last == nil {
 			Advanced(ctx)

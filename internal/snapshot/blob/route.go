@@ -47,19 +47,24 @@ func (r *router) do(client *http.Client, req *http.Request) (*http.Response, err
 	if req.Method == http.MethodGet {
 		do = func(req *http.Request) (*http.Response, error) { return doKeepingConnection(client, req) }
 	}
-	resp, err := r.bucket.identity.exchange(req, do)
-	if err == nil {
-		r.hearSeats(resp.Header.Get(GroupsHeader))
-		r.hearNode(resp.Header.Get(NodeHeader))
-		if r.seats.Load() != nil && resp.Header.Get(StreamsHeader) != "" {
-			r.bucket.streams.Store(true)
-		}
-		if room, err := strconv.Atoi(resp.Header.Get(RoomHeader)); err == nil {
-			r.bucket.room.hear(Room(room))
-			r.bucket.room.hearFree(resp.Header.Get(FreeHeader))
-		}
+	resp, err := doUnlessSilent(req, func(req *http.Request) (*http.Response, error) { return r.bucket.identity.exchange(req, do) })
+	if err != nil {
+		return nil, err
 	}
-	return resp, err
+	if err := checkAnswer(req.Method, resp); err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	r.hearSeats(resp.Header.Get(GroupsHeader))
+	r.hearNode(resp.Header.Get(NodeHeader))
+	if r.seats.Load() != nil && resp.Header.Get(StreamsHeader) != "" {
+		r.bucket.streams.Store(true)
+	}
+	if room, err := strconv.Atoi(resp.Header.Get(RoomHeader)); err == nil {
+		r.bucket.room.hear(Room(room))
+		r.bucket.room.hearFree(resp.Header.Get(FreeHeader))
+	}
+	return resp, nil
 }
 
 func (r *router) hearSeats(seats string) {

@@ -15,10 +15,18 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
+// tagged gives a server's answers a tag, unless it sets or deletes that itself.
+func tagged(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"tag"`)
+		serve(w, r)
+	}
+}
+
 func bucketOn(t *testing.T, servers ...http.HandlerFunc) blob.Store {
 	cfg := blob.Config{Bucket: "b", AccessKey: "a", SecretKey: "s"}
 	for _, handler := range servers {
-		server := httptest.NewServer(handler)
+		server := httptest.NewServer(tagged(handler))
 		t.Cleanup(server.Close)
 		cfg.Endpoints = append(cfg.Endpoints, server.URL)
 	}

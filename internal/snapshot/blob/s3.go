@@ -88,7 +88,7 @@ func NewS3(cfg Config) (Store, error) {
 			DisableCompression:  true,
 			WriteBufferSize:     32 << 10,
 		}
-		r := &router{client: http.Client{Transport: transport}, bucket: b}
+		r := &router{client: http.Client{Transport: transport, CheckRedirect: followNoRedirect}, own: http.Client{CheckRedirect: followNoRedirect}, bucket: b}
 		r.own.Transport = &cork.Transport{Dial: transport.DialTLSContext, MaxIdle: transport.MaxIdleConnsPerHost}
 		if strings.HasPrefix(url, "http:") {
 			r.own.Transport = &cork.Transport{Dial: cfg.dial, MaxIdle: transport.MaxIdleConnsPerHost}
@@ -180,6 +180,9 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 	}
 	err = e.call(ctx, "put", key, func(c *s3.Client) error {
 		out, err = c.PutObject(ctx, in, options...)
+		if err == nil {
+			err = checkTag(aws.ToString(out.ETag))
+		}
 		if trial {
 			b.sums.learn(in, out, err)
 		}
@@ -197,6 +200,9 @@ func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, 
 func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
 	err = b.read(ctx, "get", key, nil, func(out *http.Response) (err error) {
 		etag = out.Header.Get("ETag")
+		if err := checkTag(etag); err != nil {
+			return err
+		}
 		data, err = io.ReadAll(out.Body)
 		return err
 	})
@@ -211,8 +217,10 @@ func (b *bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, erro
 			// A page can be asked for again, and a caller could only start over.
 			err := Retry(ctx, 0, func(ctx context.Context) error {
 				return b.call(ctx, "list", prefix, func(c *s3.Client) (err error) {
-					out, err = c.ListObjectsV2(ctx, in)
-					return err
+					if out, err = c.ListObjectsV2(ctx, in); err != nil {
+						return err
+					}
+					return checkPage(out)
 				})
 			})
 			if err != nil {

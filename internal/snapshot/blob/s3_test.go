@@ -151,7 +151,7 @@ func TestCredentialsComeFromTheChain(t *testing.T) {
 		}
 	}))
 	defer metadata.Close()
-	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	service := httptest.NewServer(tagged(func(w http.ResponseWriter, r *http.Request) {
 		_, key, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
 		key, _, _ = strings.Cut(key, "/")
 		fmt.Fprint(w, key, " ", r.Header.Get("X-Amz-Security-Token"))

@@ -56,7 +56,10 @@ func (b *bucket) putDirect(ctx context.Context, key string, data []byte, leave i
 		return "", failure
 	}
 	answer, _, err = b.postHedged(ctx, u.relay(), key, FinishParam, header, finishHedge, &b.usualFinish)
-	return answer.Get("ETag"), err
+	if err != nil {
+		return "", err
+	}
+	return answer.Get("ETag"), checkTag(answer.Get("ETag"))
 }
 
 // postHedged makes a request that may be repeated, of a second node too if the first is slow or fails.

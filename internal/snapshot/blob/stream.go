@@ -248,7 +248,7 @@ func (o Outcome) err() error {
 }
 
 func (e *endpoint) openStream() (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), openTime)
+	ctx, cancel := timed(context.Background(), openTime)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(e.url, "/")+"/"+*e.router.bucket.name+"?commit", nil)
 	if err != nil {
