@@ -121,6 +121,7 @@ func (r *Repo) PutImage(ctx context.Context, tenant string, m images.Image, bloc
 
 // RewrapTemplates puts templates, and what their builds keep, under the cluster's key in use.
 func (r *Repo) RewrapTemplates(ctx context.Context) error {
+	r.Packs.Cluster().AwaitWrites()
 	return errors.Join(r.Images.Rewrap(ctx), r.Templates.Rewrap(ctx))
 }
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -27,6 +28,10 @@ type Keys struct {
 	known chan struct{}
 	// adopting is closed once records may be made from heads. An empty index first needs its key, as etcd's files keep what they are given.
 	adopting chan struct{}
+	// checked is closed once a pass of this term's has found everything under the key in use. An earlier leader may have found
+	// a head under another and died before it stored that, or have had writes on their way. Doubted asks for such a pass.
+	checked chan struct{}
+	doubted atomic.Bool
 
 	mu     sync.Mutex // Guards the rest.
 	choice keyring.Choice
@@ -37,7 +42,7 @@ type Keys struct {
 }
 
 func newKeys(t *Term, emptyIndex bool) *Keys {
-	ks := &Keys{t: t, known: make(chan struct{}), adopting: make(chan struct{})}
+	ks := &Keys{t: t, known: make(chan struct{}), adopting: make(chan struct{}), checked: make(chan struct{})}
 	if !emptyIndex {
 		close(ks.adopting)
 	}
@@ -116,7 +121,21 @@ func (ks *Keys) step() error {
 
 // done reports whether a choice leaves nothing to bring under its key.
 func (ks *Keys) done(c keyring.Choice, recovery string) bool {
-	return c.Complete && c.Recovery == recovery && c.Index
+	return c.Complete && c.Recovery == recovery && c.Index && (!ks.doubted.Load() || chans.IsClosed(ks.checked))
+}
+
+// Check has the term go over everything once, if there is an earlier key that an admin might delete. It waits a moment for that pass.
+func (ks *Keys) Check(ctx context.Context) {
+	choice, _ := ks.state()
+	if choice.ID == "" || ks.t.config.Keys.IDs()[0] == choice.ID {
+		return
+	}
+	ks.doubted.Store(true)
+	if choice.Complete {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
+		defer cancel()
+		_ = chans.Await(ctx, ks.checked) // Until then the choice is described as incomplete.
+	}
 }
 
 // complete brings every actor under the key with an ID. Until it has, the store tells a later leader to do so.
@@ -133,12 +152,16 @@ func (ks *Keys) complete(id, recovery string) error {
 	if err := errors.Join(ks.t.config.Index.EncryptAll(ks.t.ctx), ks.rewrapAll(), ks.t.config.Repo.RewrapTemplates(ks.t.ctx)); err != nil {
 		return err
 	}
-	return ks.change(func(c keyring.Choice) keyring.Choice {
+	err := ks.change(func(c keyring.Choice) keyring.Choice {
 		ks.mu.Lock()
 		defer ks.mu.Unlock()
 		c.Complete, c.Recovery = c.ID == id && !ks.foundOtherLocked(id), recovery
 		return c
 	})
+	if choice, _ := ks.state(); err == nil && choice.Complete && !chans.IsClosed(ks.checked) {
+		close(ks.checked)
+	}
+	return err
 }
 
 // change swaps the stored choice, and then acts on it.

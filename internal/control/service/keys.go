@@ -45,6 +45,7 @@ func (svc keyService) DescribeKey(ctx context.Context, req *connect.Request[v1.D
 	if err := svc.term.Keys.Await(ctx); err != nil {
 		return nil, err
 	}
+	svc.term.Keys.Check(ctx)
 	res := svc.term.Keys.Describe(req.Msg.Id)
 	res.Signer = svc.config.Keys.Signer()
 	trusted, err := svc.config.Repo.Packs.KeysUnder(ctx, signersPrefix)

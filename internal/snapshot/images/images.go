@@ -92,6 +92,7 @@ func (c *Catalog) EnterWith(ctx context.Context, tenant, id, build string, keys 
 	}
 	m, err := c.WithRing(ring).Build(ctx, build)
 	if ring != nil && err == nil { // The cluster's key may have changed during the import.
+		defer c.packs.Cluster().Writing()()
 		m.Config = spec.ImageConfig{}
 		keys, err = c.packs.Cluster().Rewrap(BuildPrefix(build), keys)
 	}

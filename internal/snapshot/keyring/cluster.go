@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
@@ -19,6 +20,8 @@ type Cluster struct {
 	keys  []Key // oldest first
 	ids   []string
 	inUse atomic.Pointer[Key]
+	// writing is held for reading from the wrapping of a record's keys until its write has ended.
+	writing sync.RWMutex
 }
 
 // NewCluster returns a cluster that opens what any of the keys has wrapped. It wraps nothing before [Cluster.Use].
@@ -63,6 +66,24 @@ func (c *Cluster) Use(id string) error {
 		c.inUse.Store(k)
 	}
 	return err
+}
+
+// InUse reports whether the key in use has wrapped w.
+func (c *Cluster) InUse(w Wrapped) bool {
+	k := c.inUse.Load()
+	return k != nil && w.By == k.ID()
+}
+
+// Writing must be called before keys are wrapped for a record, and done once its write has ended. Calls must not nest.
+func (c *Cluster) Writing() (done func()) {
+	c.writing.RLock()
+	return c.writing.RUnlock
+}
+
+// AwaitWrites returns once every write that may have an earlier key than the one in use has ended.
+func (c *Cluster) AwaitWrites() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 }
 
 // secrets is what is wrapped for an actor. The secrets of ancestors never leave a controller.

@@ -60,6 +60,7 @@ type Record struct {
 
 	key, etag string
 	used      time.Time
+	keys      keyring.Wrapped
 }
 
 type storedRecord struct {
@@ -94,7 +95,7 @@ func (s *Store) Get(ctx context.Context, kind Kind, tenant, name string) (Record
 	} else if err != nil {
 		return r, err
 	}
-	r.Value, r.File, r.used = append([]byte{}, stored.Value...), stored.File, stored.Used
+	r.Value, r.File, r.used, r.keys = append([]byte{}, stored.Value...), stored.File, stored.Used, stored.Keys
 	ring, err := s.ring(r.key, stored.Keys)
 	if ring != nil {
 		r.Value, err = ring.Own(r.key).Decrypt([]byte{}, stored.Value)
@@ -112,6 +113,7 @@ func (s *Store) ring(owner string, keys keyring.Wrapped) (*keyring.Ring, error) 
 
 // swap gives [blob.ErrPrecondition] if the record has changed since it was read, also by this very write.
 func (s *Store) swap(ctx context.Context, r Record) (err error) {
+	defer s.keys.Writing()()
 	stored := storedRecord{Keys: s.keys.Issue(r.key), Value: r.Value, File: r.File, Used: r.used}
 	if ring, err := s.ring(r.key, stored.Keys); err != nil {
 		return err
@@ -220,17 +222,26 @@ func (s *Store) visit(ctx context.Context, kind Kind, under string, do func(Reco
 // Rewrap puts all records and files under the cluster's key in use.
 func (s *Store) Rewrap(ctx context.Context) error {
 	for _, kind := range []Kind{Tags, Builds, Inputs, Steps, Secrets} {
-		err := s.visit(ctx, kind, "", func(r Record) error {
-			if err := s.swap(ctx, r); !errors.Is(err, blob.ErrPrecondition) && !errors.Is(err, blob.ErrNotFound) { // Any later write is under that key.
-				return err
-			}
-			return nil
-		})
-		if err != nil {
+		if err := s.visit(ctx, kind, "", func(r Record) error { return s.rewrap(ctx, kind, r) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// rewrap reads a record again after a lost swap, as the winner may be an earlier leader's late write.
+func (s *Store) rewrap(ctx context.Context, kind Kind, r Record) (err error) {
+	for err == nil && r.Value != nil && !s.isUnderKeyInUse(r) {
+		if err = s.swap(ctx, r); !errors.Is(err, blob.ErrPrecondition) {
+			return err
+		}
+		r, err = s.Get(ctx, kind, r.Tenant, r.Name)
+	}
+	return err
+}
+
+func (s *Store) isUnderKeyInUse(r Record) bool {
+	return s.keys.InUse(r.keys) && (r.File.Keys == keyring.Wrapped{} || s.keys.InUse(r.File.Keys))
 }
 
 func each(n int, do func(i int) error) error {
