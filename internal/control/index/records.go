@@ -31,6 +31,7 @@ const (
 	bundleKeys   = indexPrefix + "bundles/"
 	releasedKeys = indexPrefix + "released/"
 	fedKeys      = indexPrefix + "fed/"
+	secretKeys   = indexPrefix + "secrets/"
 	eraKey       = indexPrefix + "era"
 	notedKey     = indexPrefix + "noted"
 	haltedKey    = indexPrefix + "halted"
@@ -60,6 +61,14 @@ type Member struct {
 	Version uint32 `json:"version,omitempty"`
 }
 
+// Secrets says which of a tenant's secrets stood at their last change. It shows neither names nor values.
+type Secrets struct {
+	// Until is the latest time at which any secret that it has had was set.
+	Until time.Time `json:"until"`
+	// Stamps has a hash of the ID and the version of each.
+	Stamps []uint64 `json:"stamps,omitempty"`
+}
+
 // Contents are all that the index holds.
 type Contents struct {
 	placement.Index
@@ -76,6 +85,8 @@ type Contents struct {
 	// Fed has the tenants whose feeds have begun. Era is as in [feed.Standing].
 	Fed map[string]bool
 	Era string
+	// Secrets is by tenant.
+	Secrets map[string]Secrets
 	// Complete says that every head in the store has its record.
 	Complete bool
 	// Recovery names the last recovery of the store since which all heads have been looked at.
@@ -104,6 +115,8 @@ func (x *Contents) add(cipher *keyring.Cipher, key string, value []byte) error {
 		return setJSON(&x.Released, key[len(releasedKeys):], value)
 	case strings.HasPrefix(key, fedKeys):
 		return setJSON(&x.Fed, key[len(fedKeys):], value)
+	case strings.HasPrefix(key, secretKeys):
+		return setJSON(&x.Secrets, key[len(secretKeys):], value)
 	case key == eraKey:
 		return json.Unmarshal(value, &x.Era)
 	case key == notedKey:
@@ -229,6 +242,9 @@ func PutReleased(tenant, key string) Write { return Write{key: releasedKeys + te
 
 // PutFed adds a tenant to the Fed of [Contents].
 func PutFed(tenant string) Write { return Write{key: fedKeys + tenant, value: true} }
+
+// PutSecrets sets a tenant's entry in their Secrets.
+func PutSecrets(tenant string, s Secrets) Write { return Write{key: secretKeys + tenant, value: s} }
 
 // PutEra sets their Era.
 func PutEra(name string) Write { return Write{key: eraKey, value: name} }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -116,6 +117,8 @@ type Term struct {
 	watchers  map[*routeWatcher]bool
 	lifetimes lifetimes
 	epochs    epochLog
+	// secrets is as in [index.Contents].
+	secrets map[string]index.Secrets
 	// watchedFrom is as in [index.Contents], and never changes.
 	watchedFrom time.Time
 }
@@ -146,6 +149,8 @@ func New(ctx context.Context, config Config) (*Term, error) {
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, epochs: epochLog{}, serial: index.NewSerial(x), leasesChanged: make(chan struct{}, 1),
 	}
+	t.secrets = map[string]index.Secrets{}
+	maps.Copy(t.secrets, x.Secrets)
 	t.pulse.Store(new(x.Pulse))
 	t.sched.RequireVersion(x.Version)
 	t.indexVersionLocked()

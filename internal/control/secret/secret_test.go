@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/index"
 )
 
 const value = "sk-never-shown"
@@ -117,5 +118,22 @@ func TestAWatcherMissesNoChange(t *testing.T) {
 	last := watch(second)
 	if l.restart(); last.Gap || len(last.ActorIds) != keptChanges || !watch(first).Gap || !watch(last).Gap {
 		t.Error("a gap is not told apart from a long list")
+	}
+}
+
+// Its leader has died before it noted that in the index, and had a clock that was behind.
+func TestASecretThatIsNewerThanTheIndexStands(t *testing.T) {
+	v := &vault{}
+	if err := v.set(&v1.SetSecretRequest{Secret: "a", Value: value, FirstRuleBinds: true}, time.Now().Add(time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	standing := v.standing(index.Secrets{})
+	for _, name := range []string{"a", "b"} {
+		if err := v.set(&v1.SetSecretRequest{Secret: name, Value: value, FirstRuleBinds: true}, timeAfter(standing)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if dropped := v.dropRevived(standing); len(dropped) > 0 {
+		t.Errorf("%q are dropped", dropped)
 	}
 }

@@ -9,10 +9,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/keylock"
@@ -21,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/control/caller"
+	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/leader"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/snapshot/format"
@@ -52,10 +54,28 @@ func New(term *leader.Term, records *templates.Store) *Service {
 	return &Service{changeLog: newChangeLog(), term: term, records: records}
 }
 
-// Forget drops all that it has read, after a recovery of the store.
-func (s *Service) Forget() {
+// Reread drops all that it has read, after a recovery of the store, and takes the secrets that this has revived out of their vaults.
+func (s *Service) Reread(ctx context.Context) error {
 	s.known.Clear()
 	s.restart()
+	var tenants []string
+	s.term.Read(func(state leader.State) { tenants = state.TenantsWithSecrets() })
+	var reads errgroup.Group
+	reads.SetLimit(16)
+	for _, tenant := range tenants {
+		reads.Go(func() error {
+			if _, err := s.recall(ctx, tenant); request.FromStore(err) { // Any other failure is that tenant's alone, and its next call meets it.
+				return err
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+func (s *Service) standing(tenant string) (standing index.Secrets) {
+	s.term.Read(func(state leader.State) { standing = state.Secrets(tenant) })
+	return standing
 }
 
 // RulesChanged must be called once the term has an actor's new rules.
@@ -73,13 +93,16 @@ func (s *Service) edit(ctx context.Context, tenant string, f func(*vault) error)
 		return nil, err
 	}
 	defer end()
-	now, written := &stored{}, false
+	now, written, standing := &stored{}, false, s.standing(tenant)
 	err = s.records.Update(ctx, templates.Secrets, tenant, vaultName, func(r *templates.Record) (err error) {
 		if *now = (stored{encoded: r.Value}); r.Value != nil && json.Unmarshal(r.Value, &now.vault) != nil {
 			return fmt.Errorf("%w: the tenant's secrets", format.ErrCorrupt) // The decoder's error could quote one.
 		}
-		count := len(now.Secrets)
-		if err := f(&now.vault); err != nil {
+		count, revived := len(now.Secrets), now.dropRevived(standing)
+		if len(revived) > 0 {
+			slog.Warn("the store has brought back secrets that were removed or replaced: they are unset", "tenant", tenant, "secrets", revived)
+		}
+		if err := f(&now.vault); err != nil && (len(revived) == 0 || !errors.Is(err, templates.ErrUnchanged)) {
 			return err
 		}
 		if r.Value, err = json.Marshal(now.vault); len(r.Value) > maxVault && len(now.Secrets) >= count {
@@ -97,6 +120,7 @@ func (s *Service) edit(ctx context.Context, tenant string, f func(*vault) error)
 		}
 		return nil, err
 	}
+	s.term.Update(func(tx leader.Tx) { tx.NoteSecrets(tenant, now.standing(standing)) })
 	if before, ok := s.known.Swap(tenant, now); written || ok && !bytes.Equal(before.(*stored).encoded, now.encoded) {
 		s.add(change{tenant: tenant})
 	}
@@ -152,7 +176,7 @@ func (s *Service) SetSecret(ctx context.Context, req *connect.Request[v1.SetSecr
 	if err := s.checkVersion(ctx); err != nil {
 		return nil, err
 	}
-	v, err := s.editOnce(ctx, req.Msg.RequestId, func(v *vault) error { return v.set(req.Msg, time.Now()) })
+	v, err := s.editOnce(ctx, req.Msg.RequestId, func(v *vault) error { return v.set(req.Msg, timeAfter(s.standing(caller.Tenant(ctx)))) })
 	if err != nil {
 		return nil, err
 	}

@@ -168,10 +168,10 @@ func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 
 // Reread reads the tokens, quotas and secrets anew, after a recovery of the store.
 func (s *Services) Reread(ctx context.Context) error {
+	secretsErr := s.secrets.Reread(ctx)
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	s.secrets.Forget()
 	_, tokensErr := s.calls.tokens.List(ctx)
 	_, quotasErr := s.calls.loadLimits(ctx)
-	return errors.Join(tokensErr, quotasErr)
+	return errors.Join(secretsErr, tokensErr, quotasErr)
 }
