@@ -2,7 +2,7 @@
 
 **Problem.** A trial as a host of coding agents found a key from `--env` in an export in plain text, and in a fork's `/proc`. It could not be changed. A proxy of the user's own needed another URL for each tool, and could not tell an actor from its fork.
 
-Each choice below was weighed on paper, and only the chosen option was built.
+Each choice below was weighed on paper, and only the chosen option was built. The proxy itself has since been [replaced](faithful-proxy.md).
 
 ## Where TLS ends
 

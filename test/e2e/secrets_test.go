@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/inject/injecttest"
+	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
@@ -142,6 +143,22 @@ func TestSecretsAreAddedOutsideTheActor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAServersOutageTakesNoSecretAway(t *testing.T) {
+	t.Parallel()
+	c, server := startWithServer(t, "--workers=1")
+	value := setSecret(t, c, "--host=api.example")
+	c.Run("run", "--name=a", "--inject", bearerRule, "--", "sleep", "infinity")
+	must(t, network.Enter(c.World.Outside, func() error { // The server is back just after the egress node's attempt.
+		return exec.CommandContext(t.Context(), "nft", `table ip outage { chain in { type filter hook input priority 0;
+			tcp dport 443 limit rate 1/day burst 1 packets reject with tcp reset; }; }`).Run()
+	}))
+	const couldNotConnect = "7\n"
+	if code := c.Run("exec", "a", "--", "sh", "-c", "curl -sk -o /dev/null https://api.example/a; echo $?"); code != couldNotConnect {
+		t.Errorf("curl gives %q, and has sent %q", code, server.Take("api.example/a"))
+	}
+	awaitHeader(c, server, "a", "Bearer "+value)
 }
 
 func TestRequestsWithSecretsOutliveADrainAndADeath(t *testing.T) {

@@ -23,28 +23,42 @@ func (buffers) Put(b []byte) { pool.Put((*[bufferSize]byte)(b)) }
 // Join copies both ways until both have ended, one fails or ctx ends, and closes a and b. It passes
 // on a half close as one, and a failure as a reset. Give it a kernel's connection as a [Socket].
 func Join(ctx context.Context, a, b Conn) {
+	JoinThrough(ctx, a, b, func() error { return pump(b, a) }, func() error { return pump(a, b) })
+}
+
+// JoinThrough is [Join] with a function that carries each direction. That returns nil at the end of what it
+// reads, and [ErrUnwritable] if it cannot write.
+func JoinThrough(ctx context.Context, a, b Conn, fromA, fromB func() error) {
 	abort := func() { Abort(a); Abort(b) }
 	defer context.AfterFunc(ctx, abort)()
 	results := make(chan error)
-	go func() { results <- pump(a, b) }()
-	go func() { results <- pump(b, a) }()
+	carry := func(from func() error, to Conn) {
+		err := from()
+		if err == nil && to.CloseWrite() != nil {
+			err = ErrUnwritable
+		}
+		results <- err
+	}
+	go carry(fromA, b)
+	go carry(fromB, a)
 	first := <-results
-	if errors.Is(first, errUnwritable) { // What that side has sent before it failed is still passed on.
+	if errors.Is(first, ErrUnwritable) { // What that side has sent before it failed is still passed on.
 		defer time.AfterFunc(brokenFor, abort).Stop()
 	} else if first != nil {
 		abort()
 	}
 	// A side that takes no more has failed, unless it has ended its own direction in good order.
-	if second := <-results; second != nil && (first != nil || !errors.Is(second, errUnwritable)) {
+	if second := <-results; second != nil && (first != nil || !errors.Is(second, ErrUnwritable)) {
 		abort()
 	}
 	a.Close()
 	b.Close()
 }
 
-var errUnwritable = errors.New("the connection takes no more")
+// ErrUnwritable means that the side to which a direction leads has failed.
+var ErrUnwritable = errors.New("the connection takes no more")
 
-// pump copies one direction, and its end. Its error is errUnwritable, or that of a read.
+// pump copies one direction. Its error is ErrUnwritable, or that of a read.
 func pump(to, from Conn) error {
 	buf := Buffers.Get()
 	defer Buffers.Put(buf)
@@ -52,13 +66,10 @@ func pump(to, from Conn) error {
 		n, err := from.Read(buf)
 		if n > 0 {
 			if _, err := to.Write(buf[:n]); err != nil {
-				return errUnwritable
+				return ErrUnwritable
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			if to.CloseWrite() != nil {
-				return errUnwritable
-			}
 			return nil
 		} else if err != nil {
 			return err

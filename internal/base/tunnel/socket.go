@@ -95,6 +95,45 @@ func (s *Socket) Write(p []byte) (written int, err error) {
 	return written, cmp.Or(interrupted, err)
 }
 
+// Finish is CloseWrite, and returns once the peer has acknowledged all that was written, or else [ErrReset].
+func (s *Socket) Finish() (err error) {
+	raw, failure := s.tcp.SyscallConn()
+	if failure != nil {
+		return ErrReset
+	}
+	_ = s.tcp.CloseWrite() // It fails once the connection has ended.
+	failure = raw.Write(func(fd uintptr) (done bool) {
+		done, err = Finished(int(fd))
+		return done
+	})
+	if failure != nil {
+		return ErrReset
+	}
+	return err
+}
+
+// Finished reports whether a TCP socket whose sending side is shut down has nothing more to wait for, and [ErrReset] if bytes were lost.
+func Finished(fd int) (done bool, _ error) {
+	info, errInfo := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	unacked, errCount := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	// The end itself counts as one. A peer that has closed may answer it with a reset.
+	if errInfo != nil || errCount != nil || info.State == unix.BPF_TCP_CLOSE && unacked > 1 {
+		return true, ErrReset
+	}
+	return unacked == 0 || info.State == unix.BPF_TCP_CLOSE, nil
+}
+
+// Unacknowledged returns how many of the written bytes its peer has yet to acknowledge, or 0 once it is closed.
+func (s *Socket) Unacknowledged() (n int) {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return n
+}
+
+// SyscallConn implements [syscall.Conn].
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.tcp.SyscallConn() }
+
 // Close closes the connection in good order.
 func (s *Socket) Close() error {
 	_ = s.tcp.SetLinger(-1) // It fails only if Close does.

@@ -4,7 +4,10 @@
 //
 // The relay takes the loopback socket for the far end, so such a connection outlives moves and failovers as any other does.
 // A connection serves the one name in its ClientHello. That name chooses the rules, every request must ask for it, and the
-// server's certificate must have it. So it does not matter which address the actor has connected to. See journal/secrets.md.
+// server's certificate must have it. So it does not matter which address the actor has connected to.
+//
+// Each connection of an actor has one to the server, and the two end together and in the same way. All else passes as it
+// comes, so nothing is sent twice, and a session holds only a few buffers. See journal/secrets.md and journal/faithful-proxy.md.
 package inject
 
 import (
@@ -24,9 +27,6 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-// requestMemory is what a request is taken to hold. One that has stalled in both directions holds twice as much.
-const requestMemory = replyWindow
-
 // Config describes the egress node.
 type Config struct {
 	Leader stetv1connect.GrantServiceClient
@@ -34,8 +34,6 @@ type Config struct {
 	Rotate func()
 	// Roots verify servers. Nil means the host's.
 	Roots *x509.CertPool
-	// Memory is that for requests under way.
-	Memory int
 }
 
 // An Injector serves all such connections of one node. Goroutines may share it.
@@ -44,8 +42,7 @@ type Injector struct {
 	grants *grantCache
 	roots  *x509.CertPool
 	// key is that of every certificate which actors are shown.
-	key      *ecdsa.PrivateKey
-	requests fair.Places
+	key *ecdsa.PrivateKey
 
 	pairing  sync.Mutex // Guards loopback, and is held from a connect to its accept.
 	loopback *net.TCPListener
@@ -55,7 +52,6 @@ type Injector struct {
 func New(ctx context.Context, c Config) (*Injector, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	in := &Injector{ctx: ctx, roots: c.Roots, key: key, grants: &grantCache{ctx: ctx, leader: c.Leader, failed: c.Rotate, entries: map[string]*entry{}}}
-	in.requests.Total = c.Memory / requestMemory
 	return in, err
 }
 
@@ -65,26 +61,20 @@ func (in *Injector) Admit(ctx context.Context, id, worker string) error {
 	return err
 }
 
-// A Far end is where an actor has connected to.
-type Far struct {
-	Conn *net.TCPConn
-	// Redial connects to it again.
-	Redial func(context.Context) (net.Conn, error)
-}
-
-// Interpose takes over a far end of an admitted actor, which is the owner's name, and returns the socket to use in its place.
+// Interpose takes over a far end of an admitted actor, which is the owner's name, and returns the link to use in its place.
 // Unless that begins with a ClientHello for a host with rules, all is passed on as it is. Done is called at the end, unless Interpose fails.
-func (in *Injector) Interpose(owner fair.Owner, far Far, done func()) (net.Conn, error) {
+func (in *Injector) Interpose(owner fair.Owner, far *net.TCPConn, done func()) (*Link, error) {
 	outer, inner, err := in.pair()
 	if err != nil {
-		tunnel.Abort(far.Conn)
+		tunnel.Abort(far)
 		return nil, err
 	}
+	link := &Link{Conn: outer, near: &wire{Socket: tunnel.NewSocket(inner)}, far: &wire{Socket: tunnel.NewSocket(far)}, settled: make(chan struct{})}
 	go func() {
 		defer done()
-		(&session{Injector: in, owner: owner, near: inner, far: far}).run()
+		(&session{Injector: in, Link: link, owner: owner}).run()
 	}()
-	return outer, nil
+	return link, nil
 }
 
 // pair returns the ends of a TCP connection. The relay needs TCP's counters.

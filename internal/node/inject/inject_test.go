@@ -70,8 +70,8 @@ type rig struct {
 	// trusted has the tenant's authority and the server's.
 	trusted  *x509.CertPool
 	sessions sync.WaitGroup
-	// fars are the first connections of those.
-	fars []net.Conn
+	mu       sync.Mutex
+	links    []*Link
 }
 
 func listen(t testing.TB) net.Listener {
@@ -90,7 +90,7 @@ func newRig(t testing.TB) *rig {
 	roots.AddCert(r.server.Certificate.Leaf)
 	r.trusted.AddCert(r.server.Certificate.Leaf)
 	r.trusted.AddCert(authority.Leaf)
-	r.Injector, err = New(t.Context(), Config{Leader: r.leader, Rotate: func() {}, Roots: roots, Memory: 1 << 30})
+	r.Injector, err = New(t.Context(), Config{Leader: r.leader, Rotate: func() {}, Roots: roots})
 	check(t, err)
 	r.serve(&r.server.Certificate)
 	t.Cleanup(r.sessions.Wait)
@@ -104,15 +104,19 @@ func (r *rig) serve(certificate *tls.Certificate) {
 }
 
 func (r *rig) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	address := r.address
-	redial := func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp4", address) }
-	far, err := redial(ctx)
+	far, err := new(net.Dialer).DialContext(ctx, "tcp4", r.address)
 	if err != nil {
 		return nil, err
 	}
 	r.sessions.Add(1)
-	r.fars = append(r.fars, far)
-	return r.Interpose(fair.Lone("actor"), Far{far.(*net.TCPConn), redial}, r.sessions.Done)
+	link, err := r.Interpose(fair.Lone("actor"), far.(*net.TCPConn), r.sessions.Done)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.links = append(r.links, link)
+	return link.Conn, nil
 }
 
 func (r *rig) client(h2 bool) *http.Client {
@@ -239,6 +243,16 @@ func TestRequestsForAnotherHostAreRefused(t *testing.T) {
 		"GET /a HTTP/1.1\r\nHost: api.example\r\nHost: other.example": 400,
 		"TRACE /a HTTP/1.1\r\nHost: api.example":                      405,
 		"CONNECT api.example:443 HTTP/1.1\r\nHost: api.example":       405,
+
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nContent-Length: 4\r\nTransfer-Encoding: chunked": 400,
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nContent-Length: 4\r\nContent-Length: 400":        400,
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nContent-Length: +4":                              400,
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nContent-Length : 400":                            400,
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nA: b\rContent-Length: 400":                       400,
+		"POST /a HTTP/1.1\r\nHost: api.example\r\nA: b\r\n Content-Length: 400":                    400,
+		"POST /a HTTP/1.0\r\nHost: api.example\r\nTransfer-Encoding: chunked":                      400,
+		"GET /a HTTP/1.1 HTTP/1.1\r\nHost: api.example":                                            400,
+		"GET https://api.example@other.example/a HTTP/1.1\r\nHost: api.example":                    421,
 
 		"GET https://api.example/b HTTP/1.1\r\nHost: other.example\r\nConnection: Authorization": 200,
 	} {
@@ -379,20 +393,12 @@ func TestTheServersConnectionEndsWithTheActors(t *testing.T) {
 			return near, err
 		}
 		r.server.HandleFunc("/endless", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.Copy(w, rand.Reader) })
-		r.requests.Total = 1
 		res := r.open(c, http.MethodGet, "https://api.example/endless", nil)
 		defer res.Body.Close()
-		first := near
-		if got := r.get(c, "https://api.example/"); !strings.HasPrefix(got, "503") {
-			t.Errorf("a request beyond the actor's share gives %q", got)
-		}
-		first.Close()
 		near.Close()
 		r.sessions.Wait()
-		for _, far := range r.fars {
-			for far.SetDeadline(time.Time{}) == nil {
-				time.Sleep(time.Millisecond)
-			}
+		if r.links[0].far.SetReadDeadline(time.Time{}) == nil {
+			t.Error("the server's connection is open")
 		}
 	})
 }

@@ -20,48 +20,77 @@ import (
 // longestHello bounds what is kept to be passed on.
 const longestHello = 128 << 10
 
-const http1, http2 = "http/1.1", "h2"
+// handshakeTime bounds the handshake with a server.
+const handshakeTime = 10 * time.Second
 
-// A session is one connection of an actor.
+const protoHTTP1, protoHTTP2 = "http/1.1", "h2"
+
+// A session is one connection of an actor, and the one to its server.
 type session struct {
 	*Injector
+	*Link
 	owner fair.Owner
-	near  *net.TCPConn
-	far   Far
-	// name and upstream are set once the ClientHello has named a host with rules.
-	name     string
-	upstream *upstream
+	// name and server are set once the ClientHello has named a host with rules. Unreached is the failure of that handshake.
+	name      string
+	server    *tls.Conn
+	unreached error
 }
 
 var errNotOurs = errors.New("no rule applies")
 
 func (s *session) run() {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	near := &opening{Socket: tunnel.NewSocket(s.near), undecided: true}
+	defer s.settle(tunnel.ErrReset)
+	ctx := s.ctx
+	defer context.AfterFunc(ctx, s.Reset)()
+	near := &opening{wire: s.near, undecided: true}
 	stopWatching, passOn := s.watchFar(), true
-	conn := tls.Server(near, &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	actor := tls.Server(near, &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		stopWatching()
 		config, err := s.greet(ctx, hello)
 		passOn = errors.Is(err, errNotOurs)
 		near.undecided = passOn
 		return config, err
 	}})
-	err := conn.HandshakeContext(ctx)
-	switch stopWatching(); {
-	case err == nil:
-		near.read = nil
-		s.serve(ctx, conn)
+	err := actor.HandshakeContext(ctx)
+	stopWatching()
+	near.replay, near.read = near.read, nil
+	switch {
 	case passOn && near.failure == nil:
-		near.undecided, near.replay, near.read = false, near.read, nil
-		tunnel.Join(ctx, near, tunnel.NewSocket(s.far.Conn))
+		near.undecided = false
+		tunnel.Join(ctx, near, farEnd{s.far, s.Link})
+		return
 	case passOn:
-		tunnel.Abort(near)
-		tunnel.Abort(s.far.Conn)
-	default:
-		near.Close() // The actor reads the alert.
-		s.far.Conn.Close()
+		s.Reset()
+		return
 	}
+	near.replay = nil
+	if err == nil && s.unreached == nil {
+		s.proxy(ctx, actor)
+		return
+	}
+	s.settle(nil) // The actor is told why nothing is passed on, by an answer or by an alert.
+	if s.far.Close(); err == nil {
+		s.refuseAll(ctx, actor, s.unreached)
+	}
+	near.Close()
+}
+
+// proxy returns once both connections have ended, together and in the same way.
+func (s *session) proxy(ctx context.Context, conn *tls.Conn) {
+	actor, server := side{conn, s.near}, side{s.server, s.far}
+	up, down := newDirection(actor, server), newDirection(server, actor)
+	var p interface {
+		requests(context.Context) error
+		replies() error
+	}
+	if conn.ConnectionState().NegotiatedProtocol == protoHTTP2 {
+		p = newHTTP2Proxy(s, up, down)
+	} else {
+		p = newHTTP1Proxy(s, up, down)
+	}
+	tunnel.JoinThrough(ctx, s.near, farEnd{s.far, s.Link},
+		func() error { return up.carry(func() error { return p.requests(ctx) }) },
+		func() error { return down.carry(p.replies) })
 }
 
 // watchFar ends the wait for a ClientHello if the far end speaks first or closes, until the returned function is called.
@@ -69,7 +98,7 @@ func (s *session) watchFar() (stop func()) {
 	past, ended := time.Unix(1, 0), make(chan struct{})
 	go func() {
 		defer close(ended)
-		raw, err := s.far.Conn.SyscallConn()
+		raw, err := s.far.SyscallConn()
 		if err == nil {
 			err = raw.Read(func(fd uintptr) bool {
 				for {
@@ -84,15 +113,15 @@ func (s *session) watchFar() (stop func()) {
 		}
 	}()
 	return sync.OnceFunc(func() {
-		_ = s.far.Conn.SetReadDeadline(past)
+		_ = s.far.SetReadDeadline(past)
 		<-ended
-		_, _ = s.far.Conn.SetReadDeadline(time.Time{}), s.near.SetReadDeadline(time.Time{})
+		_, _ = s.far.SetReadDeadline(time.Time{}), s.near.SetReadDeadline(time.Time{})
 	})
 }
 
 // greet shakes hands with the server first, so that the actor is given the protocol which that has chosen.
 func (s *session) greet(ctx context.Context, hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	offered := slices.DeleteFunc(slices.Clone(hello.SupportedProtos), func(p string) bool { return p != http1 && p != http2 })
+	offered := slices.DeleteFunc(slices.Clone(hello.SupportedProtos), func(p string) bool { return p != protoHTTP1 && p != protoHTTP2 })
 	name, err := spec.ParseHost(hello.ServerName)
 	if err != nil || strings.HasPrefix(name, "*") || len(offered) == 0 && len(hello.SupportedProtos) > 0 {
 		return nil, errNotOurs
@@ -108,9 +137,13 @@ func (s *session) greet(ctx context.Context, hello *tls.ClientHelloInfo) (*tls.C
 		return nil, err
 	}
 	s.name = name
-	s.upstream = newUpstream(ctx, s.far, &tls.Config{ServerName: name, RootCAs: s.roots, NextProtos: offered, MinVersion: tls.VersionTLS12})
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true, MinVersion: tls.VersionTLS12, NextProtos: offered}
-	if chosen := s.upstream.protocol(); slices.Contains(offered, chosen) {
+	s.server = tls.Client(s.far, &tls.Config{ServerName: name, RootCAs: s.roots, NextProtos: offered, MinVersion: tls.VersionTLS12})
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	config := &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true, MinVersion: tls.VersionTLS12}
+	if s.unreached = s.server.HandshakeContext(ctx); s.unreached != nil {
+		config.NextProtos = offered
+	} else if chosen := s.server.ConnectionState().NegotiatedProtocol; chosen != "" {
 		config.NextProtos = []string{chosen}
 	}
 	return config, nil
@@ -118,7 +151,7 @@ func (s *session) greet(ctx context.Context, hello *tls.ClientHelloInfo) (*tls.C
 
 // An opening is the actor's connection. While it is undecided who answers, it keeps what is read, and drops what is written.
 type opening struct {
-	*tunnel.Socket
+	*wire
 	undecided bool
 	// read has been kept, and replay is read again.
 	read, replay []byte
@@ -135,12 +168,12 @@ func (o *opening) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	if !o.undecided {
-		return o.Socket.Read(p)
+		return o.wire.Read(p)
 	}
 	if len(o.read) > longestHello || len(o.read) > 0 && o.read[0] != handshakeRecord { // Another protocol may have said all for now.
 		return 0, errNotOurs
 	}
-	n, err := o.Socket.Read(p)
+	n, err := o.wire.Read(p)
 	if failure, ok := errors.AsType[*net.OpError](err); ok && !failure.Timeout() {
 		o.failure = err
 	}
@@ -152,5 +185,5 @@ func (o *opening) Write(p []byte) (int, error) {
 	if o.undecided {
 		return len(p), nil
 	}
-	return o.Socket.Write(p)
+	return o.wire.Write(p)
 }

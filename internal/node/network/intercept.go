@@ -20,11 +20,11 @@ import (
 )
 
 // The first packet of each TCP connection that an actor may make is logged to the worker, and
-// dropped. The worker sends it again, with a mark that leads it either outside or to a listener of
-// its own. So the actor's connect returns only once the worker knows that the far end has answered.
+// dropped. The worker sends it again, with a mark that leads it outside, to a listener of
+// its own, or to a reset. So the actor's connect returns only once the worker knows that the far end has answered.
 const (
-	logGroup            = 0x57e7
-	markPass, markRelay = 0x57e70001, 0x57e70002
+	logGroup                        = 0x57e7
+	markPass, markRelay, markRefuse = 0x57e70001, 0x57e70002, 0x57e70003
 	// maxAttempts bounds those of one actor that are being decided. Others are declined.
 	maxAttempts = 256
 )
@@ -94,7 +94,7 @@ func (i *interceptor) open() (err error) {
 		return err
 	}
 	i.port = i.listener.Addr().(*net.TCPAddr).AddrPort().Port()
-	for _, mark := range []int{markPass, markRelay} {
+	for _, mark := range []int{markPass, markRelay, markRefuse} {
 		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 		if err != nil {
 			return err
@@ -237,6 +237,11 @@ func (a *Attempt) Pass() {
 	if err := a.send(markPass); err != nil {
 		slog.Debug("pass an actor's connection on", "to", a.To, "error", err) // The actor repeats it.
 	}
+}
+
+// Refuse has the actor's connect fail with ECONNREFUSED.
+func (a *Attempt) Refuse() {
+	_ = a.send(markRefuse) // The call fails as the packet is rejected. Otherwise the actor repeats it.
 }
 
 // Decline is Pass, except that an actor which that would refuse, or leave without its headers, is left to try again.

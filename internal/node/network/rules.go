@@ -135,6 +135,7 @@ func (n *Node) installRules(old *nftables.Table) error {
 		rule(fromActor, ipv4, matchProto(unix.IPPROTO_TCP), matchSYN(),
 			exprs{&expr.Log{Key: 1<<unix.NFTA_LOG_GROUP | 1<<unix.NFTA_LOG_QTHRESHOLD, Group: logGroup, QThreshold: 1}}, drop)
 		rule(matchMark(markPass), ipv4, exprs{&expr.Masq{}})
+		chain("refused", nftables.ChainTypeFilter, nftables.ChainHookOutput, *nftables.ChainPriorityFilter)(matchMark(markRefuse), refuse)
 		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(matchMark(markRelay), ipv4, matchProto(unix.IPPROTO_TCP), exprs{
 			&expr.Immediate{Register: 1, Data: gateway.AsSlice()},
 			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, intercept.port)},

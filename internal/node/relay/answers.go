@@ -23,6 +23,9 @@ func (s *socket) holds() bool {
 	if s.control(func(fd int) (err error) { unacked, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ); return err }) != nil || unacked > sockets.Goodbye {
 		return true
 	}
+	if s.behind != nil && s.behind.Backlog(delivered) > sockets.Goodbye {
+		return true
+	}
 	s.passed.Store(delivered)
 	return false
 }

@@ -233,7 +233,7 @@ func (e *egress) connect(ctx context.Context, dial farDialer, crowded error, ten
 	}()
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
-	far, err := dial(ctx, owner, r.Remote)
+	far, link, err := dial(ctx, owner, r.Remote)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +245,7 @@ func (e *egress) connect(ctx context.Context, dial farDialer, crowded error, ten
 	if err != nil {
 		return nil, err
 	}
+	c.socket.behind = link
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	a := e.actorLocked(r.Actor)

@@ -13,46 +13,44 @@ import (
 	"github.com/stet-run/stet/internal/node/inject"
 )
 
-// A farDialer makes the far socket of an actor's connection. Its errors are those of [tunnel.Serve].
-type farDialer func(ctx context.Context, owner fair.Owner, to netip.AddrPort) (net.Conn, error)
+// A farDialer makes the far socket of an actor's connection. That is the link's, unless the link is nil. Its errors are those of [tunnel.Serve].
+type farDialer func(ctx context.Context, owner fair.Owner, to netip.AddrPort) (net.Conn, *inject.Link, error)
 
-func (e *egress) dialPlain(ctx context.Context, _ fair.Owner, to netip.AddrPort) (net.Conn, error) {
+func (e *egress) dialPlain(ctx context.Context, _ fair.Owner, to netip.AddrPort) (net.Conn, *inject.Link, error) {
 	far, err := e.Dial(ctx, to)
 	if err != nil {
-		return nil, tunnel.ErrRefused
+		return nil, nil, tunnel.ErrRefused
 	}
-	return far, nil
+	return far, nil, nil
 }
 
 func (e *egress) openInjector() (err error) {
 	e.injector, err = inject.New(e.ctx, inject.Config{
-		Leader: stetv1connect.NewGrantServiceClient(e.controllers, rpc.ControllersURL), Rotate: e.controllers.Rotate, Memory: fair.Memory() / 4,
+		Leader: stetv1connect.NewGrantServiceClient(e.controllers, rpc.ControllersURL), Rotate: e.controllers.Rotate,
 	})
 	return err
 }
 
 // dialInjecting puts the injector before the far ends of a worker's actors. With [tunnel.ErrCrowded] an actor tries again.
 func (e *egress) dialInjecting(worker string) farDialer {
-	return func(ctx context.Context, owner fair.Owner, to netip.AddrPort) (near net.Conn, err error) {
+	return func(ctx context.Context, owner fair.Owner, to netip.AddrPort) (net.Conn, *inject.Link, error) {
 		if e.injector == nil {
-			return nil, tunnel.ErrCrowded
+			return nil, nil, tunnel.ErrCrowded
 		}
 		if err := e.injector.Admit(ctx, owner.Name, worker); err != nil {
 			slog.Warn("cannot add headers to an actor's requests", "actor", owner.Name, "worker", worker, "error", err)
-			return nil, tunnel.ErrCrowded
+			return nil, nil, tunnel.ErrCrowded
+		}
+		far, _, err := e.dialPlain(ctx, owner, to)
+		if err != nil {
+			return nil, nil, err
 		}
 		free := e.node.places.Take(owner) // For its two further sockets.
-		far, err := e.dialPlain(ctx, owner, to)
-		if err == nil {
-			near, err = e.injector.Interpose(owner, inject.Far{Conn: far.(*net.TCPConn), Redial: func(ctx context.Context) (net.Conn, error) {
-				ctx, cancel := context.WithTimeout(ctx, connectTime)
-				defer cancel()
-				return e.Dial(ctx, to)
-			}}, free)
-		}
+		link, err := e.injector.Interpose(owner, far.(*net.TCPConn), free)
 		if err != nil {
 			free()
+			return nil, nil, err
 		}
-		return near, err
+		return link.Conn, link, nil
 	}
 }

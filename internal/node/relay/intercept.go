@@ -21,7 +21,7 @@ const (
 )
 
 // intercepted makes an actor's connection through an egress node. If that
-// fails for any reason the actor connects by itself, and so learns the true answer.
+// fails for any reason the actor connects by itself, and so learns the true answer, unless the far end may need headers.
 func (n *Node) intercepted(a *network.Attempt) {
 	s := n.runningSet(a.Actor)
 	if s == nil || s.hasDurableAt([2]netip.AddrPort{netip.AddrPortFrom(network.Address, a.From), a.To}) {
@@ -53,6 +53,9 @@ func (n *Node) intercepted(a *network.Attempt) {
 			return
 		case errors.Is(err, tunnel.ErrCrowded):
 			continue
+		case errors.Is(err, tunnel.ErrRefused) && egress.Injected: // The far end might answer the actor, whose requests would lack their headers.
+			a.Refuse()
+			return
 		case errors.Is(err, tunnel.ErrRefused):
 			a.Pass()
 			return

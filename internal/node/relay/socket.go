@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/inject"
 )
 
 // The buffers of a socket that faces an actor, as the kernel counts them. They are fixed,
@@ -40,6 +41,8 @@ type socket struct {
 	facesActor bool
 	// seeks says that a peek may leave SO_PEEK_OFF set: the kernel has that for TCP, and no other process will read the socket.
 	seeks bool
+	// behind, unless nil, is its peer, which passes all on to the real far end.
+	behind *inject.Link
 
 	mu   sync.Mutex // Held during calls that use or change the fields below.
 	kept uint64
@@ -116,7 +119,12 @@ func (s *socket) undoOptions() error {
 }
 
 // reset cuts the connection off at once, whoever else holds the socket.
-func (s *socket) reset() { _ = s.control(sockets.Reset) } // One that has ended needs no reset.
+func (s *socket) reset() {
+	_ = s.control(sockets.Reset) // One that has ended needs no reset.
+	if s.behind != nil {
+		s.behind.Reset()
+	}
+}
 
 // wait calls try whenever the socket may have changed, until it reports true.
 func (s *socket) wait(ctx context.Context, writing bool, try func(fd int) bool) error {
@@ -279,17 +287,15 @@ func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
 
 func (s *socket) Finish(ctx context.Context) (err error) {
 	var shutdown sync.Once // Each would wake this wait again.
-	failure := s.wait(ctx, true, func(fd int) bool {
+	failure := s.wait(ctx, true, func(fd int) (done bool) {
 		shutdown.Do(func() { _ = unix.Shutdown(fd, unix.SHUT_WR) }) // It fails once the connection has ended.
-		info, errInfo := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
-		unacked, errCount := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		// The end itself counts as one. A peer that has closed may answer it with a reset.
-		if errInfo != nil || errCount != nil || info.State == unix.BPF_TCP_CLOSE && unacked > 1 {
-			err = tunnel.ErrReset
-		}
-		return err != nil || unacked == 0 || info.State == unix.BPF_TCP_CLOSE
+		done, err = tunnel.Finished(fd)
+		return done
 	})
-	return cmp.Or(failure, err)
+	if err = cmp.Or(failure, err); err != nil || s.behind == nil {
+		return err
+	}
+	return s.behind.Finish(ctx)
 }
 
 // local returns its address, or the zero value once it is closed.
