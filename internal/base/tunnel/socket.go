@@ -123,10 +123,10 @@ func Finished(fd int) (done bool, _ error) {
 	return unacked == 0 || info.State == unix.BPF_TCP_CLOSE, nil
 }
 
-// Unacknowledged returns how many of the written bytes its peer has yet to acknowledge, or 0 once it is closed.
-func (s *Socket) Unacknowledged() (n int) {
+// Queued returns the bytes in a queue, such as [unix.SIOCOUTQ], or 0 once it is closed.
+func (s *Socket) Queued(queue uint) (n int) {
 	if raw, err := s.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), queue) })
 	}
 	return n
 }

@@ -190,7 +190,7 @@ func dialAny(ctx context.Context, ns *os.File, targets []node) (conn net.Conn, e
 	return nil, cmp.Or(err, ctx.Err())
 }
 
-func kernelStream(conn net.Conn) tunnel.Conn {
+func kernelStream(conn net.Conn) *tunnel.Socket {
 	tcp := conn.(*net.TCPConn)
 	// Left to grow, the buffers of a stalled stream would take tens of megabytes.
 	_ = errors.Join(tcp.SetReadBuffer(streamBuffer), tcp.SetWriteBuffer(streamBuffer)) // It is open.

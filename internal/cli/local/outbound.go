@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -23,7 +22,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
-	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -45,6 +43,7 @@ type outbound struct {
 	egress *os.File
 	policy network.Config
 	flows  chan struct{}
+	gate   *finGate
 }
 
 // serveOutbound becomes the default route of ns, for the life of the process.
@@ -64,7 +63,8 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 	if err != nil {
 		return err
 	}
-	link, err := fdbased.New(&fdbased.Options{FDs: []int{fd}, MTU: tunMTU, ProcessorsPerChannel: 1})
+	// No checksum is verified, as the gate changes packets, and nothing else can.
+	link, err := fdbased.New(&fdbased.Options{FDs: []int{fd}, MTU: tunMTU, ProcessorsPerChannel: 1, RXChecksumOffload: true})
 	if err != nil {
 		return err
 	}
@@ -72,15 +72,19 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
-	o := &outbound{egress, policy, make(chan struct{}, maxFlows)}
-	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, 0, maxFlows, o.carryTCP).HandlePacket)
+	o := &outbound{egress, policy, make(chan struct{}, maxFlows), newFinGate(link)}
+	forwarder := tcp.NewForwarder(s, 0, maxFlows, o.carryTCP)
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
+		o.gate.begin(id, pkt.TransportHeader().Slice())
+		return forwarder.HandlePacket(id, pkt)
+	})
 	s.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(s, o.carryUDP).HandlePacket)
 	const nic = 1
 	// The forwarder gets no first packet from a port whose last connection is in TIME_WAIT. No packet lingers on a tun device.
 	sack, timeWait := tcpip.TCPSACKEnabled(true), tcpip.TCPTimeWaitTimeoutOption(500*time.Millisecond)
 	for _, err := range []tcpip.Error{
 		s.SetTransportProtocolOption(tcp.ProtocolNumber, &sack), s.SetTransportProtocolOption(tcp.ProtocolNumber, &timeWait),
-		s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true),
+		s.CreateNIC(nic, o.gate), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true),
 	} {
 		if err != nil {
 			return errors.New(err.String())
@@ -109,45 +113,6 @@ func (o *outbound) dialFlow(proto string, id stack.TransportEndpointID) (net.Con
 	defer cancel()
 	return o.dial(ctx, proto, netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
 }
-
-// carryTCP answers the handshake only once the far end has, so that a refusal
-// is seen as one.
-func (o *outbound) carryTCP(r *tcp.ForwarderRequest) {
-	far, err := o.dialFlow("tcp", r.ID())
-	if err != nil {
-		r.Complete(true)
-		return
-	}
-	var queue waiter.Queue
-	near, failed := r.CreateEndpoint(&queue)
-	r.Complete(failed != nil)
-	if failed != nil {
-		tunnel.Abort(far)
-		return
-	}
-	idle := tcpip.KeepaliveIdleOption(idleTimeout)
-	_ = near.SetSockOpt(&idle) // cannot fail
-	near.SocketOptions().SetKeepAlive(true)
-	tunnel.Join(context.Background(), stackStream{gonet.NewTCPConn(&queue, near), near}, kernelStream(far))
-}
-
-// A stackStream is a TCP connection of the hub's own stack.
-type stackStream struct {
-	*gonet.TCPConn
-	endpoint tcpip.Endpoint
-}
-
-// Read does not report an orderly end if a write has taken the connection's error.
-func (s stackStream) Read(p []byte) (int, error) {
-	n, err := s.TCPConn.Read(p)
-	if errors.Is(err, io.EOF) && tcp.EndpointState(s.endpoint.State()) == tcp.StateError {
-		err = tunnel.ErrReset
-	}
-	return n, err
-}
-
-// Reset is for tunnel.Abort.
-func (s stackStream) Reset() { s.endpoint.Abort() }
 
 // carryUDP runs on the stack's own goroutine, and must not block.
 func (o *outbound) carryUDP(r *udp.ForwarderRequest) {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
@@ -45,7 +47,7 @@ func (l *Link) Finish(ctx context.Context) error {
 // Backlog returns about how many of the bytes that have been written to Conn have yet to reach the far end.
 func (l *Link) Backlog(written uint64) int {
 	passed := l.near.passed.Load() // First, as the bytes go from there to the far socket.
-	return int(written-min(written, passed)) + l.far.Unacknowledged()
+	return int(written-min(written, passed)) + l.far.Queued(unix.SIOCOUTQ)
 }
 
 // A farEnd is a link's far socket, whose end waits for its acknowledgment.

@@ -1,0 +1,87 @@
+package local
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+const uploadSize = 600 << 10
+
+// uploadThroughHub returns once the hub has acknowledged an upload, of which the server has read nothing.
+func uploadThroughHub(t *testing.T) (client *tunnel.Socket, server *net.TCPConn) {
+	world, hub := networktest.NewWorld(t), networktest.Namespace(t)
+	err := network.Enter(hub, func() error {
+		return exec.CommandContext(t.Context(), "ip", "address", "add", "10.1.0.1/32", "dev", "lo").Run()
+	})
+	if err = errors.Join(err, serveOutbound(hub, world.Host, world.Config())); err != nil {
+		t.Fatal(err)
+	}
+	listener := networktest.Listen(t, world.Outside, ":80")
+	near, err := network.DialFrom(t.Context(), hub, "tcp", netip.AddrPortFrom(networktest.Public, 80))
+	if err != nil {
+		t.Fatal(err)
+	}
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { tunnel.Abort(near); tunnel.Abort(far) })
+	client, server = tunnel.NewSocket(near.(*net.TCPConn)), far.(*net.TCPConn)
+	if _, err := client.Write(make([]byte, uploadSize)); err != nil {
+		t.Fatal(err)
+	}
+	for client.Queued(unix.SIOCOUTQ) > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	return client, server
+}
+
+func TestTheHubAcknowledgesAnEndOnlyAfterTheFarEnd(t *testing.T) {
+	client, server := uploadThroughHub(t)
+	finished := make(chan error, 1)
+	go func() { finished <- client.Finish() }()
+	select {
+	case err := <-finished:
+		t.Fatalf("before the server has read, the end gives %v", err)
+	case <-time.After(500 * time.Millisecond):
+	}
+	if n, err := io.Copy(io.Discard, server); n != uploadSize || errors.Join(err, <-finished) != nil {
+		t.Errorf("the server has had %d bytes, and %v", n, err)
+	}
+	if _, err := io.WriteString(server, "reply"); errors.Join(err, server.Close()) != nil {
+		t.Fatal(err)
+	}
+	if reply, err := io.ReadAll(client); string(reply) != "reply" || err != nil {
+		t.Errorf("the reply is %q, %v", reply, err)
+	}
+}
+
+func TestAResetOvertakesWhatTheHubHoldsForAStalledFarEnd(t *testing.T) {
+	client, server := uploadThroughHub(t)
+	tunnel.Abort(client)
+	raw, err := server.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = raw.Control(func(fd uintptr) {
+		const patience = 60_000 // Milliseconds. Without the reset, nothing would ever come.
+		events := []unix.PollFd{{Fd: int32(fd)}}
+		for _, err := unix.Poll(events, patience); errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(events, patience)
+		}
+	})
+	if n, failure := io.Copy(io.Discard, server); err != nil || failure == nil || n == uploadSize {
+		t.Errorf("the server has had %d bytes, and %v, %v", n, failure, err)
+	}
+}
