@@ -40,6 +40,13 @@ func testAnImagesHomeAndPath(c *localtest.Cluster, u user) {
 	u.login("echo $HOME $PATH", map[string]string{"HOME": "/tmp", "PATH": "/own"}).want("/tmp /own:/usr/games:/bin\nexit status 0")
 }
 
+func testAnImagesUserAndDirectory(c *localtest.Cluster, u user) {
+	id := addImage(c, u, "workdir", oci.Config{Env: []string{"PATH=/bin"}, User: "1234:56", WorkingDir: "/project"})
+	u = u.create(fmt.Sprintf(`{"templateID":%q}`, id))
+	u.want("POST /files?path=note", "x", 200, "")
+	u.login("echo $(id -u):$(id -g) $PWD $(stat -c %u:%g /project/note)", nil).want("1234:56 /project 1234:56\nexit status 0")
+}
+
 func testUploadsForAUserWithoutAnAccount(_ *localtest.Cluster, u user) {
 	u = u.create("")
 	u.want("POST /files?path=/opt/new/a&username=54321", "x", 200, "")
