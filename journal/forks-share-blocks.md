@@ -13,7 +13,7 @@ Each fork loaded all of its parent's files into its own block file, even if it r
 | Never load, and read from the store | A fork would stand still in each outage of the store. |
 | **Leave the volume loading for good, from one copy that the worker keeps** | Built. |
 
-The copy is kept as an image's is: compressed, fetched whole, counted as needed, and dropped ten minutes after its last user. Since the volume is still fetching, its first generation stays in the store with no new rule.
+The copy is kept as an image's is: compressed, fetched whole, and dropped ten minutes after its last user. Unlike an image's it [gives way on a full disk](bugs/forks-copies-filled-the-disk.md). Since the volume is still fetching, its first generation stays in the store with no new rule.
 A fork that has read half of the blocks loads the rest and lets go of both. So does one whose blocks the store has lost, since it must save them again.
 
 ## Result

@@ -41,8 +41,12 @@ type imageCopy struct {
 	claim  *capacity.Claim
 	users  int
 	expiry *time.Timer
-	// stop ends the fetching, and is nil before that has begun.
-	stop func()
+	// kept ends when the copy is dropped, and so does its fetching, if that has begun.
+	kept     context.Context
+	drop     context.CancelFunc
+	stocking bool
+	// optional says that its users can do without it.
+	optional bool
 }
 
 func openImageCache(dir string, repo *snapshot.Repo, ledger *capacity.Ledger) (*imageCache, error) {
@@ -62,17 +66,18 @@ func (c *imageCache) cache(build string) string { return filepath.Join(c.dir, fi
 func (c *imageCache) copyLocked(build string) *imageCopy {
 	if c.copies[build] == nil {
 		m := &imageCopy{}
-		dropUnused := func() {
+		m.kept, m.drop = context.WithCancel(context.Background())
+		remove := func(forRoom bool) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			if m.users == 0 && c.copies[build] == m {
-				if delete(c.copies, build); m.stop != nil {
-					m.stop()
-				}
+			if c.copies[build] == m && (m.users == 0 || forRoom && m.optional) {
+				delete(c.copies, build)
+				m.drop()
 				m.claim.Remove()
 			}
 		}
-		m.claim, m.expiry = c.ledger.Claim(c.cache(build), capacity.UnusedImage, dropUnused), time.AfterFunc(keepImage, dropUnused)
+		m.claim = c.ledger.Claim(c.cache(build), capacity.UnusedImage, func() { remove(true) })
+		m.expiry = time.AfterFunc(keepImage, func() { remove(false) })
 		c.copies[build] = m
 	}
 	return c.copies[build]
@@ -81,13 +86,30 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 // A locator returns the manifest of the blocks that a copy is for.
 type locator = func(context.Context) (format.Ref, error)
 
-// hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
-func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring, locate locator) error {
+// A want is for a copy of a build.
+type want struct {
+	build  string
+	ring   *keyring.Ring
+	locate locator
+	// optional, if positive, is the size of a copy that may be given up for its room. It is not made where it would not fit.
+	optional int64
+}
+
+// hold keeps a copy until ctx ends, and fetches all of it in the background. Kept ends if the copy goes before that.
+func (c *imageCache) hold(ctx context.Context, w want) (kept context.Context, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m := c.copyLocked(build)
+	m, kind := c.copyLocked(w.build), capacity.Needed
+	if m.optional = w.optional > 0; m.optional {
+		kind = capacity.Busy
+	}
+	if m.optional && !m.stocking && m.claim.Room(kind) < w.optional {
+		kept, never := context.WithCancel(ctx)
+		never()
+		return kept, nil
+	}
 	m.users++
-	m.claim.Reserve(capacity.Needed, 0)
+	m.claim.Reserve(kind, w.optional)
 	context.AfterFunc(ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -96,12 +118,11 @@ func (c *imageCache) hold(ctx context.Context, build string, ring *keyring.Ring,
 		}
 		m.expiry.Reset(keepImage)
 	})
-	if m.stop == nil {
-		var stocking context.Context
-		stocking, m.stop = context.WithCancel(context.Background())
-		go c.stock(stocking, build, ring, locate)
+	if !m.stocking {
+		m.stocking = true
+		go c.stock(m.kept, w.build, w.ring, w.locate)
 	}
-	return os.MkdirAll(c.cache(build), 0o700)
+	return m.kept, os.MkdirAll(c.cache(w.build), 0o700)
 }
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
@@ -119,7 +140,7 @@ func (c *imageCache) stock(ctx context.Context, build string, ring *keyring.Ring
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
 		}
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot fetch all of an image", "build", build, "error", err)
 		}
 		return err
@@ -132,10 +153,11 @@ func (in builder) holdImage() error {
 		return nil
 	}
 	images, build, ring := in.host.repo.Images, in.record.Spec.ImageBuild(), in.record.Ring
-	return in.host.images.hold(in.ctx, build, ring, func(ctx context.Context) (format.Ref, error) {
+	_, err := in.host.images.hold(in.ctx, want{build: build, ring: ring, locate: func(ctx context.Context) (format.Ref, error) {
 		m, err := images.WithRing(ring).Build(ctx, build)
 		return m.Manifest, err
-	})
+	}})
+	return err
 }
 
 // parentCopy names the copy that the forks of one generation share.
@@ -144,6 +166,7 @@ func (r *record) parentCopy() string {
 }
 
 // holdParent keeps the blocks that a fork shares, if any, on the node for as long as its volume may ask for them.
+// The disk has set room aside for the volume alone. So the copy gives way like any other, and the volume then loads from the store.
 func (in builder) holdParent() error {
 	if !in.record.SharesFiles {
 		return nil
@@ -154,7 +177,13 @@ func (in builder) holdParent() error {
 		in.volume.AwaitLocal(ctx)
 	}()
 	manifest := in.record.Manifest
-	return in.host.images.hold(ctx, in.record.parentCopy(), in.record.Ring, func(context.Context) (format.Ref, error) { return manifest, nil })
+	kept, err := in.host.images.hold(ctx, want{
+		build: in.record.parentCopy(), ring: in.record.Ring, optional: max(in.record.Files, 1),
+		locate: func(context.Context) (format.Ref, error) { return manifest, nil },
+	})
+	stop := context.AfterFunc(kept, func() { _ = in.volume.Hurry(ctx) }) // It fails only as the instance ends.
+	context.AfterFunc(ctx, func() { stop() })
+	return err
 }
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.

@@ -28,7 +28,7 @@ const (
 	// Mirror has the blocks of a followed actor, and HotMirror those of one that sends provisional cuts.
 	Mirror
 	HotMirror
-	// Busy has the stored packs of an actor that is about to run here, or of a followed one that cannot work before all its memory is in.
+	// Busy has the stored packs of an actor that is about to run here, of a followed one that cannot work before all its memory is in, or that forks share.
 	Busy
 	// Cut has the packs of a followed actor's provisional cuts. The store lacks those, so to give them up can cost work and not only time.
 	Cut

@@ -7,7 +7,7 @@ package capacity
 //
 // Volumes are sparse, and their sizes may add up to more than the worker's disk. Copies take up to 80% of the room that is
 // spare, and none of a volume's share. They go in this order: unused images, caches, the packs of suspended and then of idle
-// actors, mirrors, busy actors' packs, and last the cuts that the store lacks. An image in use stays, as does a cut that a
+// actors, mirrors, busy actors' packs and those that forks share, and last the cuts that the store lacks. An image in use stays, as does a cut that a
 // takeover needs. Nodes with the same shared-disk count each other's volumes and copies, and a store node among them gives up
 // history once less is spare than three times what it holds. That takes some seconds. The largest volume's writes fail with
 // ENOSPC while a quarter of the room, at most 16 GiB, is left for smaller ones. The actor's last_error and events say so, and
