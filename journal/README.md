@@ -79,6 +79,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Applying layers](image-layers.md)
 - [Images as under Docker](images-as-under-docker.md)
 - [Template builds](template-builds.md)
+- [Bounding what a recipe costs the leader](bounding-a-build.md)
 
 ## Snapshots and their cadence
 

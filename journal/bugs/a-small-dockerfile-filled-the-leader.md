@@ -6,7 +6,7 @@
 
 **Cause.** Each word had a bound of 256 MiB, and the plan had none. That estimate also missed names outside ASCII, patterns, nesting, and the copies of an environment or a directory that each instruction makes.
 
-**Fix.** A recipe has one budget of text and work, which each variable, directory and environment is charged to, also for E2B's steps. Recipes are read one at a time for each tenant, and four in all. The configurations of a build's bases are bounded too.
+**Fix.** A recipe has [one budget](../bounding-a-build.md) of text and work, which each variable, directory and environment is charged to, also for E2B's steps. Recipes are read one at a time for each tenant, and four in all. The configurations of a build's bases are bounded too.
 
 **Cost.** A recipe whose variables expand to over 16 MiB is refused.
 

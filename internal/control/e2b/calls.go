@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // This file makes handlers of the calls on a sandbox's commands and files.
@@ -20,7 +21,7 @@ const (
 	keepAliveEvery = 20 * time.Second
 )
 
-var handlerOptions = connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMessage), connect.WithCompression("gzip", nil, nil))
+var handlerOptions = connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMessage), connect.WithCompression("gzip", nil, nil), request.Codecs)
 
 // explain returns a call's failure as the packages expect it. They take "not found" to be about a file or a process.
 func (b sandbox) explain(ctx context.Context, err error) error {

@@ -22,7 +22,7 @@ import (
 
 // HandlerOptions are those of every handler behind the front. They confine a tenant to its own actors.
 var HandlerOptions = connect.WithHandlerOptions(
-	connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(scope{}),
+	connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(scope{}), request.Codecs,
 	// A broken stream, which is what a panic otherwise gives, would have the client repeat the call.
 	connect.WithRecover(func(_ context.Context, _ connect.Spec, _ http.Header, value any) error {
 		return connect.NewError(connect.CodeInternal, panics.Report(value))

@@ -150,7 +150,7 @@ func Start(t *leader.Term, config Config) *Services {
 func (s *Services) Handler(options connect.HandlerOption) http.Handler {
 	options = connect.WithHandlerOptions(options, connect.WithInterceptors(s.term.Interceptor()))
 	mux := http.NewServeMux()
-	mux.Handle(api.NewStetServiceHandler(&s.calls, options, strictSettings))
+	mux.Handle(api.NewStetServiceHandler(&s.calls, options))
 	mux.Handle(api.NewImageServiceHandler(&s.calls, options))
 	mux.Handle(api.NewTemplateServiceHandler(s.calls.templates, options))
 	mux.Handle(api.NewSecretServiceHandler(s.secrets, options))

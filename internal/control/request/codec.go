@@ -1,4 +1,4 @@
-package service
+package request
 
 import (
 	"encoding/json"
@@ -15,9 +15,9 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 )
 
-// strictSettings refuses an actor's settings if they hold a field that this release does not know. That may be a
+// Codecs refuse a request with too many parts, and an actor's settings if they hold a field that this release does not know. That may be a
 // limit which a newer client asks for, and the actor must not run without it. Other messages may have any field.
-var strictSettings = connect.WithOptions(
+var Codecs = connect.WithOptions(
 	connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 )
 
@@ -29,8 +29,16 @@ func (binaryCodec) Name() string { return "proto" }
 
 func (binaryCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
 
+// MarshalAppend lets Connect use its pool of buffers.
+func (binaryCodec) MarshalAppend(to []byte, m any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(to, m.(proto.Message))
+}
+
 func (binaryCodec) Unmarshal(data []byte, into any) error {
 	m := into.(proto.Message)
+	if err := checkParts(data, m, binaryParts); err != nil {
+		return err
+	}
 	if err := proto.Unmarshal(data, m); err != nil {
 		return err
 	}
@@ -53,8 +61,16 @@ func (c jsonCodec) Name() string { return string(c) }
 
 func (jsonCodec) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
 
+// MarshalAppend lets Connect use its pool of buffers.
+func (jsonCodec) MarshalAppend(to []byte, m any) ([]byte, error) {
+	return protojson.MarshalOptions{}.MarshalAppend(to, m.(proto.Message))
+}
+
 func (jsonCodec) Unmarshal(data []byte, into any) error {
 	m := into.(proto.Message)
+	if err := checkParts(data, m, jsonParts); err != nil {
+		return err
+	}
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, m); err != nil {
 		return err
 	}
