@@ -100,6 +100,8 @@ func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) (taken bool, _ error)
 		return false, nil
 	} else if err == nil {
 		d.feed.noteTaken(d.to, o.Cut.Sequence, at)
+	} else {
+		d.feed.noteFailed(d.to)
 	}
 	if failed := err != nil; d.feed.failing.Swap(failed) != failed && failed {
 		slog.Info("a follower stays behind", "id", d.feed.id, "reason", err)

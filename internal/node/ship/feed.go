@@ -33,7 +33,8 @@ type Source interface {
 type Progress struct {
 	// Address is that of the present follower, or empty.
 	Address string
-	// At is the instant of the provisional cut that the follower was last known to have, or zero if the store has that or a later one.
+	// At is the instant of the provisional cut that the follower was last known to have, or zero.
+	// It is zero if the store has that cut or a later one, and if a delivery has failed since.
 	At time.Time
 	// Holder is the address of the last follower to have taken a whole provisional cut, until the store has caught up.
 	Holder string
@@ -139,6 +140,15 @@ func (f *Feed) noteTaken(by Follower, sequence uint64, at time.Time) {
 	f.progress.Holder = by.address
 	if by == f.follower && sequence > f.held {
 		f.progress.At, f.held, f.confirmed = at, sequence, time.Now()
+	}
+}
+
+// noteFailed records that a follower has not taken a cut. It may have died, or have dropped its earlier cut for want of room.
+func (f *Feed) noteFailed(by Follower) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if by == f.follower {
+		f.progress.At, f.held = time.Time{}, 0
 	}
 }
 

@@ -1,8 +1,12 @@
 package ship
 
 import (
+	"io"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 func TestAFollowersCutCountsUntilTheStoreHasItOrItMayBeGone(t *testing.T) {
@@ -21,3 +25,24 @@ func TestAFollowersCutCountsUntilTheStoreHasItOrItMayBeGone(t *testing.T) {
 		t.Errorf("its own commit leaves %+v", f.Progress())
 	}
 }
+
+func TestAFollowersCutStopsCountingOnceADeliveryFails(t *testing.T) {
+	f, to := NewFeed("a", brokenSource{}), new(Sender).Follower("elsewhere", "a")
+	f.SetFollower(to)
+	f.noteTaken(to, 20, time.Now())
+	d := f.Begin(t.Context(), nil)
+	d.Add("a pack")
+	if taken, err := d.Finish(time.Now(), &snapshot.Offer{}); taken || err == nil {
+		t.Fatalf("taken: %t; %v", taken, err)
+	}
+	if p := f.Progress(); !p.At.IsZero() || p.Holder != "elsewhere" || f.StillHolds(20, time.Now()) {
+		t.Errorf("it leaves %+v", p)
+	}
+}
+
+// brokenSource is a source whose packs cannot be sent.
+type brokenSource struct{ Source }
+
+func (brokenSource) OpenSpooled(string) (io.ReadCloser, int64, error) { return nil, 0, io.ErrClosedPipe }
+
+func (brokenSource) UnsavedHostFiles([]fileref.HostFile) map[string]int64 { return nil }
