@@ -5,11 +5,13 @@ import (
 	"errors"
 
 	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // SetFilesAside stops an instance that is about to be ended unsaved, keeps its present files beside its last generation, and
-// gives its head up. It does nothing if a newer cut of the whole actor may yet be committed. Whatever the outcome, End must follow.
+// gives its head up. The newest provisional cut is committed first, since files that are set aside would void it.
+// If that fails, or a last cut may yet be committed, it keeps no files. Whatever the outcome, End must follow.
 func (in *Instance) SetFilesAside(ctx context.Context) error {
 	if cluster := in.host.config.Version; cluster == nil || cluster.Load() < version.FilesAside || in.departure != nil && in.departure.last != nil {
 		return nil
@@ -20,7 +22,10 @@ func (in *Instance) SetFilesAside(ctx context.Context) error {
 	if err := in.Fence(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.flush(ctx)); err != nil || in.readStatus().CutHolder != "" {
+	if err := errors.Join(in.checkKills(), in.awaitFrozen(ctx), in.flush(ctx)); err != nil {
+		return err
+	}
+	if err := in.commitSpooled(ctx); err != nil || in.readStatus().CutHolder != "" {
 		return err
 	}
 	writer := in.writer.Load()
@@ -30,4 +35,17 @@ func (in *Instance) SetFilesAside(ctx context.Context) error {
 	}
 	_, err := in.commitFiles(ctx, snapshot.CommitOptions{Aside: true}, writer.Upload)
 	return err
+}
+
+// commitSpooled commits the newest provisional cut, if the store lacks one. Precondition: flush has returned.
+func (in *Instance) commitSpooled(ctx context.Context) error {
+	outcome := make(chan save.Outcome, 1)
+	job := &save.Job{Purpose: save.Round, Then: func(o save.Outcome) { outcome <- o }}
+	in.tell(func(m *save.Machine) { m.CommitSpooled(job) })
+	select {
+	case o := <-outcome:
+		return o.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

@@ -1,0 +1,11 @@
+# A forced drain dropped files beside a follower's cut
+
+**Found** by a tester of 13a1cdef. On S3 an actor entered a refused state and wrote a file. A forced drain or a `down` came before its follower's cut was committed, and no generation had the file.
+
+**Cause.** Files that are set aside would void that cut, so [none were kept](a-forced-drain-lost-the-files-of-a-refused-actor.md). On S3 a follower nearly always has one.
+
+**Fix.** The owner commits the cut from its spool, and then sets the files aside.
+
+**Cost.** Both share the 8 s that a forced end has. If the cut takes longer, the follower commits it and the files are lost, as before. So they are if the worker has restarted since the actor's last cut.
+
+**Test.** `TestAForcedDrainKeepsAnActorsFilesBesideItsFollowersCut`.
