@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -160,6 +161,7 @@ func (c *Copy) Adopted() {
 }
 
 // StoreCut is [snapshot.Cache.Store] for the cut that [Set.Provisional] has returned, and also stores that cut's host files.
+// If the store is full, it makes what room it can for another try.
 func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provisional) (heads.Provisional, error) {
 	began, c := time.Now(), s.copyOf(claimed.ID)
 	c.adopting.Store(cut.Epoch)
@@ -167,18 +169,21 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	if c.cache.Provisional().Manifest != cut.Manifest {
 		return cut, errors.New("the follower no longer has that cut")
 	}
+	var stored heads.Provisional
 	var stats snapshot.Stats
-	group, ctx := errgroup.WithContext(ctx)
+	group, storing := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		cut, stats, err = c.cache.Store(s.Wave.Storing(ctx), claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
+		stored, stats, err = c.cache.Store(s.Wave.Storing(storing), claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
 		return err
 	})
-	group.Go(func() error { return s.StoreHostFiles(ctx, hostFiles) })
-	if err := group.Wait(); err != nil {
+	group.Go(func() error { return s.StoreHostFiles(storing, hostFiles) })
+	if err := group.Wait(); errors.Is(err, blob.ErrFull) {
+		return cut, errors.Join(err, c.cache.MakeRoom(ctx, claimed, cut))
+	} else if err != nil {
 		return cut, err
 	}
 	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond))
-	return cut, nil
+	return stored, nil
 }
 
 // Advancing reports whether the store is taking the packs of any [Set.StoreCut], and how long ago an actor's owner has last sent a cut.
