@@ -27,7 +27,7 @@ func (r *run) command(c placement.Command, reply func(placement.Result)) {
 	}
 	o := &life.Order{
 		Kind: orderKinds[c.Kind], ID: c.ID, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, Failover: c.From != c.To && c.From.Node != "",
-		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls, OrExit: c.OrExit,
+		To: heads.Owner(c.To), ToAddress: c.ToAddress, IfIdle: c.IfIdle, IfUnrun: c.Lags && !r.Crawls, OrExit: c.OrExit, CutTime: c.CutTime,
 	}
 	r.submit(o, func(res life.Reply) {
 		result := placement.Result{Report: r.report()}

@@ -37,12 +37,3 @@ func TestKnownAFollowerThatIsNamedAgainHoldsItsCutUnnoticed(t *testing.T) {
 		t.Errorf("the cut that %s had is lost, and %d older ones are adopted", first.Name, s.Adoptions)
 	}
 }
-
-func TestKnownATakeoverWhoseUploadOutlastsItsDeadlineLosesItsCut(t *testing.T) {
-	s, owner, holder := streaming(1)
-	s.SlowUploads, s.LastOffer = 50*time.Second, s.now
-	owner.Kill()
-	if s.Run(3 * time.Minute); s.Adoptions != 1 {
-		t.Errorf("the cut that %s had is lost", holder.Name)
-	}
-}

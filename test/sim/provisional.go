@@ -67,7 +67,7 @@ func (r *run) take(id string, cut heads.Provisional) {
 func (t *task) read() {
 	t.store.read(t.ID, func(h head, ok bool) {
 		if ok {
-			t.finish(life.Result{Head: h.stored(t.ID), Provisional: t.cuts[t.ID], Advancing: t.sim.LastOffer > 0, OfferAge: t.sim.now - t.sim.LastOffer})
+			t.finish(life.Result{Head: h.stored(t.ID), Provisional: t.cuts[t.ID]})
 		} else {
 			t.swapped(h, placement.Failed)
 		}

@@ -41,8 +41,6 @@ type Sim struct {
 	RoundTime time.Duration
 	// SlowUploads is added to the time in which a follower stores its cut.
 	SlowUploads time.Duration
-	// LastOffer, unless it is zero, says that such uploads advance, and when the owner last sent a cut.
-	LastOffer time.Duration
 	// CutTime is what a last cut takes.
 	CutTime time.Duration
 	// Fails, if not nil, says which steps on instances and between workers fail.

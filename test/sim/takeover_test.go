@@ -85,11 +85,11 @@ func TestATakeoverThatMissesItsDeadlineRunsTheLastGeneration(t *testing.T) {
 	before, cut := *s.heads["a0"], follower.run.cuts["a0"]
 	s.Fails = failUploads
 	owner.Kill()
-	s.Run(lease.TTL + 25*time.Second)
+	s.Run(lease.CutTime - 2*time.Second)
 	if in := follower.instances["a0"]; in == nil || !in.unheard {
 		t.Fatal("it does not run unheard until the deadline")
 	}
-	s.Run(15 * time.Second)
+	s.Run(5 * time.Second)
 	checkSettled(t, s, 1)
 	if h := s.heads["a0"]; h.manifest != before.manifest || h.used != cut.Generation || h.losses != 1 {
 		t.Errorf("the cut had the number %d, and the head is %+v", cut.Generation, h)
@@ -133,26 +133,6 @@ func TestATakeoversDeadlineLeavesOutAnOutageThatEndsAfterItsUploadHasFailed(t *t
 	}
 }
 
-func TestATakeoverThatRunsUnheardAndAdvancesGoesOnWithinItsMinute(t *testing.T) {
-	for _, c := range []struct {
-		needs     time.Duration
-		advances  bool
-		adoptions int
-	}{{33 * time.Second, true, 1}, {33 * time.Second, false, 0}, {time.Hour, true, 0}} {
-		for seed := range *seeds / 10 {
-			s, owner, _ := streaming(seed)
-			if s.SlowUploads, s.WarmTime = c.needs, time.Minute; c.advances {
-				s.LastOffer = s.now
-			}
-			owner.Kill()
-			s.Run(55 * time.Second)
-			if s.Adoptions != c.adoptions || len(s.Running("a0")) != 1 || s.heads["a0"].unrun || len(s.Violations) > 0 {
-				t.Fatalf("seed %d, %+v: %d are adopted, and it runs on %v: %v", seed, c, s.Adoptions, s.Running("a0"), s.Violations)
-			}
-		}
-	}
-}
-
 func TestATakeoverOutlivesAFailureBeyondItsFirstDeadline(t *testing.T) {
 	for name, fault := range map[string]func(s *Sim, follower *Worker){
 		"its upload fails": func(s *Sim, _ *Worker) {
@@ -168,7 +148,7 @@ func TestATakeoverOutlivesAFailureBeyondItsFirstDeadline(t *testing.T) {
 	} {
 		for seed := range *seeds / 10 {
 			s, owner, follower := streaming(seed)
-			s.SlowUploads, s.WarmTime, s.LastOffer = 34*time.Second, time.Minute, s.now
+			s.SlowUploads, s.WarmTime = 34*time.Second, time.Minute
 			owner.Kill()
 			runUntilStep(s, follower, life.Upload, 20*time.Second)
 			s.Run(32 * time.Second)

@@ -941,7 +941,9 @@ type StartRequest struct {
 	// As in RenewResponse.
 	Storm bool `protobuf:"varint,141,opt,name=storm,proto3" json:"storm,omitempty"`
 	// The address of the actor's follower, if it has one. The next FollowRequest that names the actor can be minutes away.
-	Follower      string `protobuf:"bytes,160,opt,name=follower,proto3" json:"follower,omitempty"`
+	Follower string `protobuf:"bytes,160,opt,name=follower,proto3" json:"follower,omitempty"`
+	// For how many milliseconds of a working store the worker may try to commit a provisional cut. 0 if the leader's release does not say.
+	CutTimeMs     int64 `protobuf:"varint,161,opt,name=cut_time_ms,json=cutTimeMs,proto3" json:"cut_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1074,13 @@ func (x *StartRequest) GetFollower() string {
 		return x.Follower
 	}
 	return ""
+}
+
+func (x *StartRequest) GetCutTimeMs() int64 {
+	if x != nil {
+		return x.CutTimeMs
+	}
+	return 0
 }
 
 type PrepareRequest struct {
@@ -3446,7 +3455,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\xee\x02\n" +
+	"\x16ResetForwardedResponse\"\x8f\x03\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -3462,7 +3471,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\asalvage\x18\x87\x01 \x01(\bR\asalvage\x12\x13\n" +
 	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x15\n" +
 	"\x05storm\x18\x8d\x01 \x01(\bR\x05storm\x12\x1b\n" +
-	"\bfollower\x18\xa0\x01 \x01(\tR\bfollower\"\xb6\x01\n" +
+	"\bfollower\x18\xa0\x01 \x01(\tR\bfollower\x12\x1f\n" +
+	"\vcut_time_ms\x18\xa1\x01 \x01(\x03R\tcutTimeMs\"\xb6\x01\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

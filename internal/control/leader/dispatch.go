@@ -94,7 +94,7 @@ func (d dispatcher) commandWorker(ctx context.Context, c placement.Command) plac
 		d.t.look(func(time.Duration) { cluster = uint32(d.t.sched.Version()) })
 		res, err = d.t.config.Clients.Worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{
 			Id: c.ID, Keys: keys, Tenant: c.Tenant, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun, ClusterVersion: cluster, Salvage: c.Kind == placement.Salvage,
-			Follower: c.Follower, Storm: c.Storm, Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
+			CutTimeMs: c.CutTime.Milliseconds(), Follower: c.Follower, Storm: c.Storm, Failover: c.From != c.To && c.From != lease.Owner{}, Grant: d.t.config.StoreKey.Grant(heads.GrantText(c.ID, c.HeadToken, c.To.Node)),
 		}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}

@@ -99,6 +99,8 @@ type Command struct {
 	Storm bool
 	// Life is how long a StopNote stands.
 	Life time.Duration
+	// CutTime is how long the worker of a Start or a Salvage has to commit a cut of the actor, if it holds one.
+	CutTime time.Duration
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
@@ -146,12 +148,16 @@ func (s *Scheduler) send(a *actor, c Command) {
 	if c.Kind == Start && !s.Storm() {
 		c.Follower = s.failovers.firstFollower(a, c.worker.node)
 	}
+	if c.takesHead() {
+		c.CutTime = s.failovers.timeLeft(a, a.head, c.worker.node)
+	}
 	a.command = new(s.post(a, c))
 	a.head = nil
 	s.count(a, 1)
 	if t, from := a.laggard(); t != nil && c.Kind == Start {
 		s.timers.Set(a, from)
 	}
+	s.failovers.watch(a)
 }
 
 // post completes a command, and has it carried out.
@@ -248,6 +254,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	s.now = now
 	a := s.actors[id]
 	s.failovers.prepareDone(a, token, r)
+	s.failovers.watchDone(a, token, r)
 	if a == nil || a.command == nil || a.command.Token != token {
 		return
 	}
@@ -256,7 +263,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 		s.failovers.probed(c, r.Outcome)
 		return
 	}
-	a.failover.cutWait.take(now, c, r.Outcome)
+	a.failover.cutWait.take(now, c.Kind, r)
 	if r.Outcome != Unanswered {
 		delete(s.unseen, a)
 	}

@@ -32,10 +32,11 @@ package placement
 // Each step for a stalled disk takes a minute longer on btrfs or with iostats off. A disk whose single writes have lately taken
 // seconds gets more time too. A forced drain also expels the actors that a worker has not ended after 12 s.
 //
-//   - A restore is slow once it has taken 10 s, plus 5 s for each GiB, plus 25 s on a hot actor's follower. A second worker then
+//   - A restore is slow once it has taken 10 s, plus 5 s for each GiB. A second worker then
 //     rebuilds the actor too, and the first to be ready gets it.
 //   - So it does, once, if memory has loaded at under 4 MiB/s for 10 s after a failover.
 //   - The restores of at most a twentieth of the workers, or three, get such a rival in any minute.
+//   - A follower's cut gets a rival once half of its time has passed, however many do. That rival wins only after the time is up.
 //   - If a quarter of a worker's checkpoints are overdue by 45 s, plus 20 s for each GiB, while half of the workers are well,
 //     those actors are moved.
 //

@@ -5,7 +5,7 @@ import "time"
 // failovers decides which worker takes an actor over, and gets that worker ready. It does no I/O, and has four jobs:
 //
 //   - follow.go and deal.go choose each actor's follower;
-//   - salvage.go keeps the head for the worker that holds the newest cut;
+//   - salvage.go keeps the head for the worker that holds the newest cut, for as long as cut_wait.go allows;
 //   - standby.go keeps a frozen copy while the actor's worker is silent;
 //   - race.go gives a start that lags a rival.
 //
@@ -23,12 +23,14 @@ type failovers struct {
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
 	unwanted map[uint64]Command
+	// watches has the tokens of the Reads under way that go beside a Start or a Salvage.
+	watches map[uint64]bool
 	// lagging rations the workers whose starts may have rivals at once.
 	lagging ration
 }
 
 func newFailovers(s *Scheduler, c Config) *failovers {
-	return &failovers{s: s, billed: c.BilledStore, near: c.NearFollowers, unwanted: map[uint64]Command{}, byAddress: map[string]*node{}}
+	return &failovers{s: s, billed: c.BilledStore, near: c.NearFollowers, unwanted: map[uint64]Command{}, watches: map[uint64]bool{}, byAddress: map[string]*node{}}
 }
 
 // A failover is one actor's part of [failovers]. A new leader begins with the zero value.

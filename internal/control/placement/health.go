@@ -47,6 +47,9 @@ func (s *Scheduler) diagnose(n *node) {
 	if !n.draining() {
 		n.undrainedAt = s.now
 	}
+	if n.StoreAway {
+		n.storeAwayAt = s.now
+	}
 	if n.Fault != "" {
 		n.provenAt = s.now + expelAfter // Disks that hang together come back at about the same time.
 	}
@@ -90,9 +93,9 @@ func (s *Scheduler) expels(n *node) bool {
 func (s *Scheduler) takesFrom(t *tenure, a *actor) bool { return a.defiedBy == t || s.expels(t.node) }
 
 // obeyBy returns when an actor is taken from its worker, if that has not answered the command under way.
-func (a *actor) obeyBy() time.Duration {
+func (s *Scheduler) obeyBy(a *actor) time.Duration {
 	c := a.command
-	if c == nil || c.worker == nil {
+	if c == nil || c.worker == nil || s.failovers.commitsCut(a) {
 		return timers.Never
 	}
 	switch n := c.worker.node; {

@@ -84,6 +84,8 @@ type node struct {
 	slowUntil time.Duration
 	// reachedAt is when it last reached the store, or most others did not either.
 	reachedAt time.Duration
+	// storeAwayAt is when it last said that it cannot reach the store.
+	storeAwayAt time.Duration
 	// unsaved counts the instances that it reports so.
 	unsaved int
 	// reliefAt is when an actor may next be moved for its strain.

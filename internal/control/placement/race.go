@@ -4,14 +4,11 @@ import "time"
 
 // A start that lags gets a rival: a standby on a second worker. If that is ready first, the first worker is told to give the actor
 // up, and the rest is as after any instance that has ended. So only frozen copies race. See journal/slow-workers.md.
+// A follower's cut that is late gets a rival too. That has only the last generation, so it waits until the cut's time is up.
 
 const (
 	// A start lags after lagAfter and the time that its memory takes at lagRate bytes a second.
 	lagAfter, lagRate = 10 * time.Second, 200 << 20
-	// A hot actor's follower has adoptionTime more. It may be storing a cut that is minutes younger than a rival's, which takes it up to 45 s.
-	adoptionTime = 35 * time.Second
-	// salvageTime is how long a Salvage may take. Its actor does not run meanwhile, so its worker gives up sooner.
-	salvageTime = 35 * time.Second
 	// rivalLife is for how long a rival is kept, if the actor neither runs nor is given up.
 	rivalLife = 5 * time.Minute
 )
@@ -19,12 +16,8 @@ const (
 // laggard returns the lease under which an actor is being restored, if any, and from when on that lags.
 func (a *actor) laggard() (*tenure, time.Duration) {
 	switch c := a.command; {
-	case a.at == nil && a.Started && c != nil && c.Kind == Start:
-		from := c.sent + lagAfter + time.Duration(c.memory/lagRate)*time.Second
-		if n := c.worker.node; c.hot && n.Name == a.Follower || a.failover.cut == cutHeld && n.Name == a.CutHolder {
-			from += adoptionTime
-		}
-		return c.worker, from
+	case a.at == nil && a.Started && c.takesHead():
+		return c.worker, c.sent + lagAfter + time.Duration(c.memory/lagRate)*time.Second
 	case a.at != nil && a.crawls && a.failover.failedOver:
 		return a.at, 0
 	}
@@ -34,11 +27,12 @@ func (a *actor) laggard() (*tenure, time.Duration) {
 // race takes an actor's race one step further, and reports whether it has a rival.
 func (fo *failovers) race(a *actor) bool {
 	t, from := a.laggard()
+	holder := fo.awaited(a)
 	if sb := a.failover.standby; sb != nil && sb.rival() {
 		switch {
 		case sb.failed() || sb.command.target.silent || fo.s.wantsRest(a) || a.at != nil && t == nil || fo.s.now > sb.command.sent+rivalLife:
 			fo.dismiss(a, nil)
-		case t != nil && sb.state == copyReady && sb.role == racing && (a.command == nil || a.command.Kind == Start):
+		case t != nil && holder == nil && sb.state == copyReady && sb.role == racing && (a.command == nil || a.command.takesHead()):
 			sb.role = wonRace
 			fo.overtake(a, t)
 			fallthrough
@@ -46,7 +40,15 @@ func (fo *failovers) race(a *actor) bool {
 			return true
 		}
 	}
-	if t == nil || a.failover.standby != nil || fo.s.wantsRest(a) || t.node.evicting() || !fo.s.answers(t) {
+	var slow *node
+	switch {
+	case a.failover.standby != nil || fo.s.wantsRest(a):
+	case holder != nil && a.failover.cutWait.late():
+		slow, from = holder, 0
+	case holder == nil && t != nil && !t.node.evicting() && fo.s.answers(t):
+		slow = t.node
+	}
+	if slow == nil {
 		return false
 	}
 	if at := max(from, a.failover.raceAt); fo.s.now < at {
@@ -55,17 +57,24 @@ func (fo *failovers) race(a *actor) bool {
 	}
 	a.failover.raceAt = fo.s.now + lagAfter
 	fo.s.timers.Set(a, a.failover.raceAt)
-	return fo.enterRival(a, t)
-}
-
-// enterRival reports whether it has found a worker. If many lag, the cause is the store, and rivals would add to its load.
-func (fo *failovers) enterRival(a *actor, t *tenure) bool {
-	if fo.s.scarce() || fo.s.Storm() || !fo.s.admit(&fo.lagging, t.node, nil) {
+	if fo.s.scarce() || fo.s.Storm() {
 		return false
 	}
+	// If many lag, the cause is the store, and rivals would add to its load. But the last generation of each late cut may soon be needed.
+	if holder == nil && !fo.s.admit(&fo.lagging, slow, nil) {
+		return false
+	}
+	return fo.enterRival(a, slow)
+}
+
+// enterRival reports whether it has found a worker other than the slow one.
+func (fo *failovers) enterRival(a *actor, slow *node) bool {
 	need, epoch := a.need(), a.epoch
-	if c := a.command; a.at == nil {
-		need.not, need.features, epoch = t.node, c.needs, c.Epoch
+	if h := a.failover.cutWait.head; a.at == nil && h != nil {
+		need.not, need.features = slow, h.Needs
+	}
+	if c := a.command; a.at == nil && c.takesHead() {
+		need.not, need.features, epoch = slow, c.needs, c.Epoch
 		// The Start may have taken the head. A Prepare for the wrong epoch is stale at once, and the other is tried then.
 		if a.failover.guessed = !a.failover.guessed; a.failover.guessed {
 			a.failover.raceAt = fo.s.now

@@ -31,33 +31,26 @@ func (s *Scheduler) reconcile(a *actor) {
 	if s.actors[a.ID] != a || s.deferQuiet(a) {
 		return
 	}
-	if c := a.command; c != nil && (c.Kind == Start || c.Kind == Salvage) && c.worker.node.StoreAway && s.now-c.sent > patience {
+	if c := a.command; c.takesHead() && c.worker.node.StoreAway && s.now-c.sent > patience {
 		a.avoid(c.worker.node)
 		s.abandon(a) // Its head then shows whether the store works for others.
-	}
-	if c := a.command; c != nil && c.Kind == Salvage {
-		if overdue := c.sent + salvageTime; s.now < overdue {
-			s.timers.Set(a, overdue)
-		} else {
-			a.failover.cutWait.overdue()
-			s.abandon(a)
-		}
 	}
 	if c := a.command; c != nil && (c.Kind == Stop || c.Kind == ForceStop) && s.wedged(a) {
 		s.abandon(a)
 	}
-	if c := a.command; c != nil && c.worker != nil && s.expels(c.worker.node) {
+	if c := a.command; c != nil && c.worker != nil && s.expels(c.worker.node) && !s.failovers.commitsCut(a) {
 		s.abandon(a)
-	} else if s.now >= a.obeyBy() {
+	} else if s.now >= s.obeyBy(a) {
 		a.defiedBy, c.worker.node.slowUntil = c.worker, s.now+doubt
 		s.abandon(a)
 	}
 	defer func() {
-		if by := a.obeyBy(); by != timers.Never {
+		if by := s.obeyBy(a); by != timers.Never {
 			s.timers.Set(a, by)
 		}
 	}()
-	if s.failovers.tend(a); a.command != nil {
+	s.failovers.tend(a)
+	if s.failovers.watch(a); a.command != nil {
 		return
 	}
 	if a.request != nil && a.request.done {
@@ -285,7 +278,10 @@ func (s *Scheduler) awaitsEnd(a *actor, t *tenure) bool {
 // prompt has the live lease that a head names run the actor or give it up.
 func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	s.hold(a, t)
-	if s.takesFrom(t, a) {
+	adopts := s.failovers.adopts(a, t, h)
+	if adopts {
+		s.failovers.awaitCut(a, h, t.node)
+	} else if s.takesFrom(t, a) {
 		s.expel(a, t, h.Epoch)
 		return
 	}
@@ -301,11 +297,11 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
 		s.noteStop(a, t, h.Epoch)
-	case t.node.StoreAway && s.failovers.cutHolder(a) == t.node: // It may be adopting the cut, and be the last to find the store again.
+	case t.node.StoreAway && adopts: // It may be adopting the cut, and be the last to find the store again.
 		s.failovers.awaitHolder(a)
 	case t.node.StoreAway:
 		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
-	case (s.wantsRest(a) || t.node.Cordoned) && s.failovers.adopts(a, t, h):
+	case (s.wantsRest(a) || t.node.Cordoned) && adopts:
 		s.send(a, Command{Kind: Salvage, Epoch: h.Epoch, From: h.Owner, To: t.owner, worker: t})
 	case s.wantsRest(a) || t.node.evicting():
 		s.send(a, Command{Kind: Stop, Epoch: h.Epoch, worker: t})

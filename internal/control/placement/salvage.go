@@ -11,8 +11,8 @@ import (
 // the head. While it lives and cannot, the actor waits. See journal/bugs/followers-cut-lost.md and a-passing-trouble-cost-the-followers-cut.md.
 
 const (
-	// cutPatience bounds that wait. With a lease before it and an adoption after it, the actor runs within a minute.
-	cutPatience, cutPoll = 15 * time.Second, 200 * time.Millisecond
+	// cutPoll spaces the reads of the head in that wait, which cut_wait.go bounds.
+	cutPoll = 200 * time.Millisecond
 	// A holder without a cut refuses a Salvage just as one does whose lease has lapsed for a moment, or whose head has changed.
 	// So a refusal is believed only after cutRefusals.
 	cutRefusals = 3
@@ -20,7 +20,7 @@ const (
 	probeLife = time.Second
 )
 
-// lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere.
+// lastFollowing is for how long a drain waits for the cuts that its worker holds to be kept elsewhere, while their owners have them too.
 // An owner samples its actors once a second, so it can name a holder that much later than the holder itself does. ownersLag bounds that.
 const lastFollowing, ownersLag = 30 * time.Second, 5 * time.Second
 
@@ -83,7 +83,7 @@ func (fo *failovers) cutHolder(a *actor) *node {
 	if told := a.failover.newHolder; told != nil && !fo.gone(told) {
 		n = told
 	}
-	if n == nil || fo.gone(n) || n.Stalled >= expelAfter || a.failover.cutWait.over() {
+	if n == nil || fo.gone(n) || n.Stalled >= expelAfter || a.givesUpOn(n) {
 		return nil
 	}
 	return n
@@ -181,10 +181,10 @@ func (fo *failovers) canCommit(n *node) bool {
 // Precondition: the head's owner no longer runs the actor.
 func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 	n := fo.cutHolder(a)
-	if n == nil || h.LastHeard == "" || h.LastHeard == n.Name {
+	if n == nil || !h.takesCutOf(n) {
 		return false
 	}
-	a.failover.cutWait.roundBegan = fo.s.now
+	fo.awaitCut(a, h, n)
 	switch {
 	case len(n.tenures) == 0 && (n.probe.at == 0 || fo.s.now > n.probe.at+probeLife):
 		fo.s.send(a, Command{Kind: Probe, Address: n.Address, probed: n})
@@ -201,50 +201,31 @@ func (fo *failovers) salvage(a *actor, h *Head, to *node) bool {
 
 // adopts reports whether h names the holder of the actor's cut under the lease t, and that has yet to commit the cut.
 func (fo *failovers) adopts(a *actor, t *tenure, h *Head) bool {
-	return h.LastHeard != "" && h.LastHeard != t.node.Name && fo.cutHolder(a) == t.node
+	return h.takesCutOf(t.node) && fo.cutHolder(a) == t.node
 }
 
-// awaitHolder begins a round of the wait for the holder of an actor's cut.
+// awaitHolder has an actor that waits for the holder of its cut looked at again soon.
 func (fo *failovers) awaitHolder(a *actor) {
-	a.failover.cutWait.roundBegan = fo.s.now
 	a.head, a.retryAt = nil, fo.s.now+cutPoll
 	fo.s.timers.Set(a, a.retryAt)
 }
 
-// A cutWait is the account of an actor's wait for its cut's holder, since the actor last ran. Each round of the wait ends with
-// a read of the head, and is charged only if that read succeeds: an outage of the store is not held against the holder.
-type cutWait struct {
-	// roundBegan is 0 unless a round has yet to be charged.
-	roundBegan, charged, lastRound time.Duration
-	// refusals counts the Salvages that were answered as stale.
-	refusals int
-	// salvaged says that the holder has committed its cut, or has given it up.
-	salvaged bool
-}
-
-func (w *cutWait) over() bool {
-	return w.salvaged || w.charged >= cutPatience || w.refusals >= cutRefusals
-}
-
-// overdue notes a Salvage that has outlasted its worker's deadline, which only an outage of the store extends.
-func (w *cutWait) overdue() { w.roundBegan, w.refusals = 0, w.refusals+1 }
-
-// take notes the outcome of one of the actor's commands.
-func (w *cutWait) take(now time.Duration, c *Command, outcome Outcome) {
-	switch {
-	case c.Kind == Salvage && outcome == Done:
-		w.salvaged = true
-	case c.Kind == Salvage && outcome == Stale:
-		w.refusals++
-	case c.Kind == Read:
-		if outcome != Done { // The last round may have met this outage too.
-			w.charged, w.lastRound = w.charged-w.lastRound, 0
-		} else if w.roundBegan != 0 {
-			w.lastRound = min(now, c.sent+time.Second) - w.roundBegan // A slower read has met an outage.
-			w.charged += w.lastRound
+// onlyOn returns the name of an actor whose state may be on no worker but n, or "". No drain of n ends before that has changed.
+func (fo *failovers) onlyOn(n *node) (name string) {
+	consider := func(a *actor) {
+		if a != nil && fo.soleHolder(a) == n {
+			name = max(name, cmp.Or(a.Spec.Name, a.ID))
 		}
-		w.roundBegan = 0
 	}
+	for a := range n.cuts {
+		consider(a)
+	}
+	if n.current != nil {
+		for _, in := range n.current.cuts {
+			consider(fo.s.actors[in.ID])
+		}
+	}
+	return name
 }
 
 // reliedOn returns the name of an actor whose newest cut is on a worker that is being drained, if the drain should wait for that.

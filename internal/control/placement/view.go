@@ -38,6 +38,8 @@ type View struct {
 	StoreAway bool
 	// Stuck says that it waits there for its last commit.
 	Stuck bool
+	// Undecided says that it has lost its instance, and may yet go on from a follower's cut that its head lacks.
+	Undecided bool
 	// Busy says that an earlier request is not over.
 	Busy bool
 	// Failures counts the steps that have failed in a row.
@@ -104,6 +106,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	case a.at != nil && a.at.node.StoreAway && a.command != nil:
 		v.Reason = cmp.Or(v.Reason, a.at.node.Name+" cannot reach the store")
 	}
+	v.Undecided = s.failovers.soleHolder(a) != nil || a.at == nil && v.State == StateStarting && a.failedStarts == 0 || a.command.takesHead()
 	if a.at != nil {
 		v.Node, v.Address, v.StoreAway, v.Stuck = a.at.node.Name, a.at.node.Address, a.at.node.StoreAway, a.stuck != nil
 	} else if a.holder != nil {
@@ -206,7 +209,7 @@ type NodeView struct {
 	// Remaining counts the actors that a drain waits for, and Reason says what holds it up.
 	Remaining int
 	Reason    string
-	// Empty says that it is drained and may be switched off. Vacated is the same, but for the cuts that it keeps as a follower.
+	// Empty says that it is drained and may be switched off. Vacated is the same, but for the cuts that it keeps as a follower and that their owners have too.
 	Empty, Vacated bool
 	// Uninformed says that it answers, and has yet to hear that its cordon has begun or ended.
 	Uninformed bool
@@ -260,6 +263,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
 		}
 		v.Remaining, v.Vacated = len(remaining), known && !v.Uninformed && len(remaining) == 0 && !forwards
+		if actor := s.failovers.onlyOn(n); actor != "" {
+			v.Vacated, v.Reason = false, cmp.Or(v.Reason, "it has the only copy of the latest work of "+actor+", until the store has taken that")
+		}
 		v.Empty = v.Vacated
 		if actor := s.failovers.reliedOn(n); actor != "" {
 			v.Empty, v.Reason = false, cmp.Or(v.Reason, "waiting for the newest cut of "+actor+" to be kept elsewhere")

@@ -154,7 +154,7 @@ func (svc describeService) describe(ctx context.Context, views ...placement.View
 	group.SetLimit(64)
 	for i, a := range actors {
 		if (a.Usage == nil || a.GenerationUnknown) && views[i].Phase != placement.Creating {
-			group.Go(func() error { svc.addHead(ctx, a); return nil })
+			group.Go(func() error { svc.addHead(ctx, a, views[i]); return nil })
 		}
 	}
 	_ = group.Wait()
@@ -184,7 +184,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 	}
 }
 
-func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
+func (svc describeService) addHead(ctx context.Context, a *v1.Actor, v placement.View) {
 	h, err := svc.term.Heads.Stored(ctx, a.Id)
 	if err != nil {
 		a.GenerationUnknown, a.LastError = true, "its generation is not known: "+err.Error()
@@ -192,6 +192,9 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 			a.State, a.Reason = string(placement.StateUnreachable), "it has ended, and only the store has its exit code"
 		}
 		return
+	}
+	if n := len(h.Losses); n > 0 && mayShrink(v, h, h.Losses[n-1]) {
+		h.Losses = h.Losses[:n-1]
 	}
 	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
 	svc.addAge(a, h)

@@ -9,6 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/index"
 	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -57,8 +58,33 @@ func TestAnAgeIsRightOrSaysThatItIsAnEstimate(t *testing.T) {
 		}
 		a := &v1.Actor{Id: "a"}
 		term.Clocks.Hear(c.heard, time.Now().Add(c.ahead).UnixMilli())
-		if (describeService{term: term}).addHead(t.Context(), a); (a.CheckpointAge.AsDuration()-c.want).Abs() > time.Minute || a.CheckpointAgeEstimated != c.estimated {
+		if (describeService{term: term}).addHead(t.Context(), a, placement.View{}); (a.CheckpointAge.AsDuration()-c.want).Abs() > time.Minute || a.CheckpointAgeEstimated != c.estimated {
 			t.Errorf("%s: the age is %v, estimated: %v", name, a.CheckpointAge.AsDuration(), a.CheckpointAgeEstimated)
+		}
+	}
+}
+
+func TestALossIsNotShownWhileAFollowersCutMayMakeUpForIt(t *testing.T) {
+	repo := snapshot.NewRepo(blobtest.NewMemory())
+	h, err := repo.Heads.Create(t.Context(), "a", spec.Actor{Name: "a"}, heads.Owner{Node: "w1", Lease: "1"})
+	if err == nil && h.Unrun {
+		h, err = repo.Heads.Accept(t.Context(), "a", h.Epoch, h.Owner)
+	}
+	if err == nil {
+		_, err = repo.Heads.ClaimUnheard(t.Context(), h, heads.Owner{Node: "w2", Lease: "1"}, false)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	term, err := leader.New(t.Context(), leader.Config{Index: emptyIndex{}, Repo: repo})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, undecided := range []bool{true, false} {
+		a := &v1.Actor{Id: "a"}
+		describeService{term: term}.addHead(t.Context(), a, placement.View{Undecided: undecided})
+		if (a.LastLoss == nil) != undecided {
+			t.Errorf("undecided: %t; its last loss is %v", undecided, a.LastLoss)
 		}
 	}
 }

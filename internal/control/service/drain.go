@@ -86,7 +86,7 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	if err != nil {
 		return err
 	}
-	return d.conclude(ctx, empty)
+	return d.conclude(ctx, empty, deadline)
 }
 
 // cordonPart is the part of a drain whose mark says that it has cordoned its workers. No worker has that name.
@@ -165,7 +165,7 @@ func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err 
 	}
 }
 
-// survey waits for the cuts that the workers keep as followers only until the deadline, since their owners have them too.
+// survey waits for the cuts that the workers keep as followers only until the deadline, if their owners have them too.
 func (d *drain) survey(tx leader.Tx, progress *v1.DrainResponse, late bool) (empty bool, err error) {
 	empty = true
 	for _, name := range d.nodes {
@@ -214,13 +214,16 @@ func (d *drain) force(ctx context.Context) (empty bool, err error) {
 }
 
 // conclude sends the last message, and fails if work was lost or actors remain.
-func (d *drain) conclude(ctx context.Context, empty bool) error {
+func (d *drain) conclude(ctx context.Context, empty bool, deadline time.Time) error {
 	last := proto.CloneOf(d.sent)
 	var unseen error
 	if d.blind {
 		unseen = d.findLostUnread(ctx)
 	}
-	lost, unread := d.losses(ctx, empty)
+	if soon := time.Now().Add(lastChance); empty && deadline.Before(soon) { // A forced drain has only just ended the last instances.
+		deadline = soon
+	}
+	lost, unread := d.losses(ctx, empty, deadline)
 	d.term.Update(d.surveyLeft)
 	last.Lost, last.Ended = lost, d.connections.describe()
 	if err := cmp.Or(d.term.Sync(ctx), d.send(last)); err != nil {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,7 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/request"
 	"github.com/stet-run/stet/internal/control/request/ledger"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -109,27 +112,59 @@ func (d *drain) readLost(ctx context.Context) error {
 }
 
 // losses returns by name how far those residents went back that lost an instance on a drained worker.
-func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {
+// It waits until the given time for the followers that have later cuts of them.
+func (d *drain) losses(ctx context.Context, empty bool, until time.Time) (map[string]string, error) {
 	var ids []string
 	for _, residents := range d.residents {
 		ids = slices.AppendSeq(ids, maps.Keys(residents))
 	}
-	var mu sync.Mutex
 	lost := map[string]string{}
-	err := d.term.Heads.Each(ctx, ids, func(h heads.Head) error {
-		if empty && h.Owner.Node != "" && !h.Unrun { // If that is a drained one, the actor waits for a worker, which will record the loss.
-			h.Losses = append(h.Losses, h.Loss())
+	for {
+		undecided, err := d.readLosses(ctx, ids, empty, lost)
+		if err != nil || len(undecided) == 0 || time.Now().After(until) {
+			return lost, err
 		}
-		i := slices.IndexFunc(h.Losses, func(l heads.Loss) bool {
+		if err := timers.Sleep(ctx, again+time.Duration(len(undecided))*time.Millisecond); err != nil {
+			return lost, err
+		}
+		ids = undecided
+	}
+}
+
+// readLosses puts the losses of some residents in lost. It returns those whose heads may yet take a follower's cut.
+func (d *drain) readLosses(ctx context.Context, ids []string, empty bool, lost map[string]string) (undecided []string, _ error) {
+	views := map[string]placement.View{} // They come first, so that a head is no older than a decision.
+	d.term.Read(func(s leader.State) {
+		for _, id := range ids {
+			views[id], _ = s.Actor(id)
+		}
+	})
+	var mu sync.Mutex
+	err := d.term.Heads.Each(ctx, ids, func(h heads.Head) error {
+		losses := h.Losses
+		if empty && h.Owner.Node != "" && !h.Unrun { // If that is a drained one, the actor waits for a worker, which will record the loss.
+			losses = append(losses, h.Loss())
+		}
+		i := slices.IndexFunc(losses, func(l heads.Loss) bool {
 			epoch, resided := d.residents[l.Node][h.ID]
 			return resided && l.Epoch >= epoch
 		})
 		mu.Lock()
 		defer mu.Unlock()
-		if i >= 0 {
-			lost[h.Spec.Name] = describeLoss(h.Spec.Name, h.Losses[i])
+		switch name := h.Spec.Name; {
+		case i < 0:
+		case mayShrink(views[h.ID], h, losses[i]):
+			undecided = append(undecided, h.ID)
+			lost[name] = fmt.Sprintf("%s lost its instance on %s, and how far it goes back is not known yet: inspect it once it runs", name, losses[i].Node)
+		default:
+			lost[name] = describeLoss(name, losses[i])
 		}
 		return nil
 	})
-	return lost, err
+	return undecided, err
+}
+
+// mayShrink reports whether a follower's cut may yet make up for a part of the loss l. Precondition: h was read after v.
+func mayShrink(v placement.View, h heads.Head, l heads.Loss) bool {
+	return v.Undecided && h.LastHeard() == heads.Instance{Node: l.Node, Epoch: l.Epoch}
 }

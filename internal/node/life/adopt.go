@@ -5,28 +5,22 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-// An actor waits for the commit of a provisional cut for as long as that cut is younger than its last generation, within these bounds.
-// The upper one leaves time to run it from that generation within a minute of its host's death.
-// Time in which the store is away does not count. If only this worker lacks the store, the leader evicts the adoption.
-const leastAdoption, mostAdoption = 10 * time.Second, 30 * time.Second
-
-// To give up a cut that runs unheard would also undo all its work since. So each advance of its upload earns it leastAdoption more, until lastAdoption after the owner's last sign of life.
-const lastAdoption = 45 * time.Second
-
-// Beside an upload the head is read every watchEvery. A read that takes longer than that has met an outage.
+// Beside an upload the head is read every watchEvery, for the cut's clock.
 const watchEvery = time.Second
 
 // uploadRefusals is how often an upload may find the cut damaged or the store full, before that is believed.
+// Each refusal doubles the pause, since the generation that the owner had just replaced may be deleted only after some seconds.
 const uploadRefusals = 4
 
 // An adoption is a Start or a Salvage in which the worker commits the provisional cut that it has as the actor's follower.
 // See journal/takeover-unheard.md.
 //
-// It has two lanes. The steps on the store run aside: they claim the head, upload the cut and commit it, or at the deadline use up its
+// It has two lanes. The steps on the store run aside: they claim the head, upload the cut and commit it, or once its time is up use up its
 // number. The steps on the instance rebuild the cut and run it unheard. Nothing that befalls the instance stops the commit.
 // The instance is heard only once the head has its cut. Otherwise it is discarded, and the head's generation runs.
 //
@@ -36,11 +30,9 @@ type adoption struct {
 	cut heads.Provisional
 	// salvages says that it is for a Salvage, and so runs nothing.
 	salvages bool
-	// It stops trying at the later of these. Until is the deadline of any adoption, and earned the one that its progress has set.
-	until, earned time.Duration
-	refusals      int
-	// storeAway says that the last read beside the upload has failed.
-	storeAway bool
+	// clock has the time that the cut has left. If only this worker lacks the store, it stands still, and the leader evicts the adoption.
+	clock    *lease.CutClock
+	refusals int
 	// claimed is zero until the head is the worker's. Stored is the cut as its upload has left it.
 	claimed heads.Head
 	stored  heads.Provisional
@@ -62,8 +54,8 @@ func successorOf(head heads.Head, cut heads.Provisional) heads.Kept {
 
 // adopt begins the adoption of a cut that follows seen. The head is claimed first, unless it is the worker's already.
 func (l *life) adopt(o *Order, seen heads.Head, cut heads.Provisional) {
-	gain := cut.CutAt.Sub(seen.Latest().CutAt)
-	a := &adoption{life: l, cut: cut.On(seen), salvages: o.Kind == Salvage, until: l.node.now + min(max(gain, leastAdoption), mostAdoption)}
+	left := cmp.Or(o.CutTime, lease.CutTime-lease.TTL) - (l.node.now - o.arrived)
+	a := &adoption{life: l, cut: cut.On(seen), salvages: o.Kind == Salvage, clock: lease.NewCutClock(l.node.now, left)}
 	l.adoption = a
 	if seen.Owner == l.node.self && seen.Epoch > l.spent {
 		a.begin(seen)
@@ -117,8 +109,8 @@ func (a *adoption) claim(s Step) {
 			return
 		}
 		failure := r.Err
-		a.readAfterOutage(s.Owner, a.left(), func(r Result) {
-			switch patient := a.left() > 0 && a.node.grants(s.Owner.Lease); {
+		a.readAfterOutage(s.Owner, func(r Result) {
+			switch patient := a.clock.Left() > 0 && a.node.grants(s.Owner.Lease); {
 			case r.Err == nil && r.Head.HeldBy(s.Owner, s.Head.Epoch+1) && a.cut.Follows(r.Head):
 				a.begin(r.Head)
 			case patient && r.Head.StandsAs(s.Head.Token):
@@ -131,27 +123,16 @@ func (a *adoption) claim(s Step) {
 	})
 }
 
-// left returns the time until the deadline.
-func (a *adoption) left() time.Duration { return max(a.until, a.earned) - a.node.now }
-
 // readAfterOutage reads the head after a step has failed. It reads until the store answers or the owner's lease lapses.
-// If a read has failed, now or last beside that step, the store's return gives back the time that was left when that step began.
-func (a *adoption) readAfterOutage(owner heads.Owner, left time.Duration, then func(Result)) {
-	var read func(outage bool)
-	read = func(outage bool) {
-		a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter}, func(r Result) {
-			if r.Err != nil && a.node.grants(owner.Lease) {
-				read(true)
-				return
-			}
-			if outage && r.Err == nil {
-				a.until = max(a.until, a.node.now+left)
-			}
+func (a *adoption) readAfterOutage(owner heads.Owner, then func(Result)) {
+	a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter << (a.refusals % uploadRefusals)}, func(r Result) {
+		a.clock.Read(a.node.now, r.Err == nil)
+		if r.Err != nil && a.node.grants(owner.Lease) {
+			a.readAfterOutage(owner, then)
+		} else {
 			then(r)
-		})
-	}
-	read(a.storeAway)
-	a.storeAway = false
+		}
+	})
 }
 
 // begin starts both lanes, on a head that names the worker.
@@ -162,55 +143,37 @@ func (a *adoption) begin(claimed heads.Head) {
 }
 
 func (a *adoption) upload() {
-	left := a.left()
-	upload := a.doAside(Step{Kind: Upload, Head: a.claimed, Cut: a.cut}, func(r Result) {
+	a.watch(a.doAside(Step{Kind: Upload, Head: a.claimed, Cut: a.cut}, func(r Result) {
 		a.dropAside()
 		if r.Err == nil {
 			a.stored = r.Provisional
-			a.storeAway = false
-			a.earned = a.node.now + leastAdoption // To give the cut up would take a swap too.
+			a.clock = lease.NewCutClock(a.node.now, a.clock.Left()) // To give the cut up would take a swap too.
 			a.commit()
 			return
 		}
 		if heads.IsDamage(r.Err) || errors.Is(r.Err, blob.ErrFull) {
 			a.refusals++
 		}
-		a.retry(left, a.upload)
-	})
-	least := a.node.now
-	if a.node.now < a.until || a.earned == 0 { // Time that was earned must be earned again.
-		least += leastAdoption
-	}
-	a.watch(upload, least)
+		a.retry(a.upload)
+	}))
 }
 
-// watch cancels an upload at the deadline, but not before least. An upload waits out an outage by itself, so only these reads can tell of one.
-func (a *adoption) watch(upload *Step, least time.Duration) {
-	began := a.node.now
+// watch cancels an upload once the cut's time is up. An upload waits out an outage by itself, so only these reads can tell of one.
+func (a *adoption) watch(upload *Step) {
 	a.doAside(Step{Kind: Read, Delay: watchEvery}, func(r Result) {
-		away := a.node.now - began
-		if r.Err == nil {
-			away = max(0, away-2*watchEvery)
-		}
-		a.until, least, a.storeAway = a.until+away, least+away, r.Err != nil
-		if a.earned != 0 {
-			a.earned += away
-		}
-		if a.state == Unheard && !a.spoiled && r.Advancing && r.OfferAge < lastAdoption {
-			a.earned = max(a.earned, a.node.now+min(leastAdoption, lastAdoption-r.OfferAge))
-		}
-		if (a.left() > 0 || a.node.now < least) && (r.Err == nil || a.node.grants(a.owner.Lease)) {
-			a.watch(upload, least)
+		a.clock.Read(a.node.now, r.Err == nil)
+		if a.clock.Left() > 0 && (r.Err == nil || a.node.grants(a.owner.Lease)) {
+			a.watch(upload)
 		} else {
 			a.node.ready.Canceled = append(a.node.ready.Canceled, upload)
 		}
 	})
 }
 
-// retry repeats a step that has failed, and began with so much time left, unless the deadline has come. A worker that has lost both the
+// retry repeats a step that has failed, unless the cut's time is up. A worker that has lost both the
 // store and its lease decides nothing: it gives the head up, by a swap that also rules the commit out.
-func (a *adoption) retry(left time.Duration, step func()) {
-	a.readAfterOutage(a.owner, left, func(r Result) {
+func (a *adoption) retry(step func()) {
+	a.readAfterOutage(a.owner, func(r Result) {
 		switch {
 		case r.Err != nil:
 			a.fail(r.Err)
@@ -218,7 +181,7 @@ func (a *adoption) retry(left time.Duration, step func()) {
 			a.fail(heads.ErrFenced)
 		case r.Provisional.Follows(r.Head) && r.Provisional.Manifest != a.cut.Manifest && !a.stored.Exists():
 			a.fail(ErrStale) // A late offer has replaced the cut. The leader asks again.
-		case a.left() > 0 && a.refusals < uploadRefusals:
+		case a.clock.Left() > 0 && a.refusals < uploadRefusals:
 			a.claimed = r.Head // Its keys may have come meanwhile.
 			step()
 		default:
@@ -228,12 +191,11 @@ func (a *adoption) retry(left time.Duration, step func()) {
 }
 
 func (a *adoption) commit() {
-	left := a.left()
 	a.doAside(Step{Kind: Adopt, Owner: a.owner, Epoch: a.claimed.Epoch, Cut: a.stored}, func(r Result) {
 		if r.Err == nil {
 			a.settled = &r.Head
 		} else {
-			a.retry(left, a.commit)
+			a.retry(a.commit)
 		}
 	})
 }
@@ -244,7 +206,7 @@ func (a *adoption) forgo() {
 		if r.Err == nil {
 			a.settled = &r.Head
 		} else {
-			a.retry(0, a.forgo)
+			a.retry(a.forgo)
 		}
 	})
 }
@@ -280,6 +242,7 @@ func (a *adoption) rebuilt(r Result) {
 	if r.Err != nil {
 		a.failed = true
 		a.become(Starting)
+		a.leavePlace()
 		return
 	}
 	a.spoiled = a.spoiled || r.Rehearsal

@@ -60,6 +60,10 @@ type Order struct {
 	OrExit bool
 	// IfUnrun makes an Evict stale if the instance has been heard.
 	IfUnrun bool
+	// CutTime is how long from its arrival a Start or a Salvage may try to commit a provisional cut. It is 0 if the leader does not say.
+	CutTime time.Duration
+
+	arrived time.Duration
 }
 
 // A Reply is the end of an order.
@@ -94,7 +98,7 @@ func (e AwayError) Error() string { return e.Err.Error() }
 
 // Submit takes an order, which gets one Reply. An actor's orders are carried out in turn.
 func (n *Node) Submit(now time.Duration, o *Order) {
-	n.now = now
+	n.now, o.arrived = now, now
 	l := n.life(o.ID)
 	ran := l.state.thawed() || l.step != nil && (l.step.Kind == Thaw && !l.step.Unheard || l.step.Kind == Hear)
 	switch o.Kind {

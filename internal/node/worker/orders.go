@@ -38,7 +38,10 @@ func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]
 	if host := s.worker.actors(); host != nil && m.Follower != "" {
 		defer host.SetFirstFollower(m.Id, s.peers.Follower(m.Follower, m.Id))
 	}
-	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover, Unrun: m.Unrun, Grant: m.Grant})
+	return s.obey(ctx, &life.Order{
+		Kind: kind, ID: m.Id, Tenant: m.Tenant, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed, Failover: m.Failover,
+		Unrun: m.Unrun, Grant: m.Grant, CutTime: time.Duration(m.CutTimeMs) * time.Millisecond,
+	})
 }
 
 // Stop implements the API.

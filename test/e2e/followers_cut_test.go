@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+// The follower stalls until the dead worker has long been empty, so its head names the older generation at that time.
+func TestADrainNamesTheGenerationThatAFollowerCommits(t *testing.T) {
+	t.Parallel()
+	a := startHot(t, "3", starved, "--lease=5s")
+	_, before := a.ahead()
+	a.c.Run("fault", "hang", before.Node)
+	a.c.Run("fault", "hang", before.Follower)
+	drained := make(chan error, 1)
+	go func() {
+		_, err := a.c.Try("node", "drain", before.Node)
+		drained <- err
+	}()
+	a.c.Eventually(func() error {
+		probes := 0
+		for _, leader := range []string{"controller-1", "controller-2", "controller-3"} {
+			log, _ := os.ReadFile(a.c.Node(leader).Log)
+			probes += strings.Count(string(log), "msg=probe ")
+		}
+		if probes < 3 {
+			return errors.New("the leader has yet to wait for the follower")
+		}
+		return nil
+	})
+	a.wipe(before.Node)
+	stored := a.stored()
+	a.c.Run("fault", "resume", before.Follower)
+	now := a.awaitFailover(before)
+	want := fmt.Sprintf("rolled back to generation %d,", now.RestoredFrom)
+	if err := <-drained; now.RestoredFrom <= stored || err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("the store had generation %d, the actor runs from %d, and the drain says: %v", stored, now.RestoredFrom, err)
+	}
+}
+
+func TestAForcedDrainKeepsAnActorsFilesBesideItsFollowersCut(t *testing.T) {
+	t.Parallel()
+	const program = `import os, time
+while not os.path.exists("block"):
+    memory = os.urandom(20 << 20)
+    time.sleep(0.2)
+held = os.open(f"/proc/self/fd/{os.eventfd(0)}", os.O_PATH)
+time.sleep(3600)`
+	c := localtest.Start(t, "--workers", "2", "--bandwidth", starved)
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-c", program)
+	c.Checkpoint("a")
+	awaitFollower(c, "a")
+	c.Run("exec", "a", "--", "sh", "-c", "echo cut >early")
+	awaitFollower(c, "a")
+	c.Run("exec", "a", "--", "touch", "block")
+	c.Await("a", func(a localtest.Actor) bool { return strings.Contains(a.LastError, "cannot save") })
+	c.Run("exec", "a", "--", "sh", "-c", "echo work >note")
+
+	_, err := c.Try("node", "drain", "worker-1", "--timeout", "100ms", "--force")
+	told := regexp.MustCompile(`generation (\d+) keeps its last files`).FindStringSubmatch(fmt.Sprint(err))
+	if told == nil {
+		t.Fatalf("the drain does not tell where the files are: %v", err)
+	}
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node == "worker-2" })
+	if files := c.Run("exec", "a", "--", "ls"); !strings.Contains(files, "early") || strings.Contains(files, "note") {
+		t.Errorf("the actor has not gone back to its follower's cut, and has the files %q", files)
+	}
+	c.Run("fork", "a", "files", "--generation", told[1], "--suspended")
+	note := filepath.Join(t.TempDir(), "note")
+	c.Run("cp", "files:note", note)
+	if text, _ := os.ReadFile(note); string(text) != "work\n" {
+		t.Errorf("the file that was kept has %q", text)
+	}
+}
