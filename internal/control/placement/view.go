@@ -106,7 +106,8 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	case a.at != nil && a.at.node.StoreAway && a.command != nil:
 		v.Reason = cmp.Or(v.Reason, a.at.node.Name+" cannot reach the store")
 	}
-	v.Undecided = s.failovers.soleHolder(a) != nil || a.at == nil && v.State == StateStarting && a.failedStarts == 0 || a.command.takesHead()
+	firstStart := a.at == nil && a.failedStarts == 0 && (v.State == StateStarting || a.command.takesHead()) // Its worker may have a cut that it has not reported.
+	v.Undecided = firstStart || s.failovers.soleHolder(a) != nil
 	if a.at != nil {
 		v.Node, v.Address, v.StoreAway, v.Stuck = a.at.node.Name, a.at.node.Address, a.at.node.StoreAway, a.stuck != nil
 	} else if a.holder != nil {

@@ -43,6 +43,8 @@ func TestAFollowersCutStopsCountingOnceADeliveryFails(t *testing.T) {
 // brokenSource is a source whose packs cannot be sent.
 type brokenSource struct{ Source }
 
-func (brokenSource) OpenSpooled(string) (io.ReadCloser, int64, error) { return nil, 0, io.ErrClosedPipe }
+func (brokenSource) OpenSpooled(string) (io.ReadCloser, int64, error) {
+	return nil, 0, io.ErrClosedPipe
+}
 
 func (brokenSource) UnsavedHostFiles([]fileref.HostFile) map[string]int64 { return nil }
