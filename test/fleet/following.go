@@ -19,16 +19,16 @@ type following struct {
 
 	mu        sync.Mutex // guards the maps, which are replaced and never changed
 	followers map[string]string
-	held      map[string]heads.CutID
+	held      map[string]heads.HeldCut
 }
 
 func newFollowing() *following { return &following{news: make(chan struct{}, 1)} }
 
 // Follow claims a cut of each actor's first instance.
 func (f *following) Follow(ids []string) {
-	held := make(map[string]heads.CutID, len(ids))
+	held := make(map[string]heads.HeldCut, len(ids))
 	for _, id := range ids {
-		held[id] = heads.CutID{Epoch: 1}
+		held[id] = heads.HeldCut{CutID: heads.CutID{Epoch: 1}}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -42,7 +42,7 @@ func (f *following) SetFollowers(addresses map[string]string) {
 	f.followers = addresses
 }
 
-func (f *following) Held() map[string]heads.CutID {
+func (f *following) Held() map[string]heads.HeldCut {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.held

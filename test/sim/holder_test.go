@@ -302,7 +302,7 @@ func TestANewLeaderTakesTheLaterOfTwoFollowersCuts(t *testing.T) {
 	}
 }
 
-// The first follower has reported only its first cut, as a report changes with epochs alone. The second's report under its new lease has a later one.
+// The first follower has reported only its first cut, as a report does not change with each. The second's report under its new lease has a later one.
 func TestAFormerFollowerThatReturnsPassesForNoLaterHolder(t *testing.T) {
 	for _, newLeader := range []bool{false, true} {
 		for seed := range *seeds / 10 {
@@ -339,5 +339,21 @@ func TestNoFailoverWaitsForAHolderThatHasBeenRemoved(t *testing.T) {
 	owner.Kill()
 	if s.Run(10 * time.Second); len(s.Running("a0")) != 1 {
 		t.Error("the actor does not run 10 s after its host's death")
+	}
+}
+
+// The first follower still has a cut of that epoch, and the owner dies before it names it again.
+func TestAFollowerThatIsNamedAgainTellsOfItsNextCut(t *testing.T) {
+	s, owner, first := streaming(1)
+	s.Run(time.Second)
+	owner.Stream("a0", s.Workers[slices.IndexFunc(s.Workers, func(w *Worker) bool { return w != owner && w != first })])
+	s.Run(2 * time.Second)
+	owner.ControllersCutUntil = s.now + time.Hour
+	owner.Stream("a0", first)
+	s.Run(10 * time.Millisecond)
+	newest := first.run.cuts["a0"]
+	owner.Kill()
+	if s.Run(time.Minute); s.heads["a0"].manifest.Key != newest.Manifest.Key {
+		t.Errorf("the cut that %s had is lost, and %d older ones are adopted", first.Name, s.Adoptions)
 	}
 }

@@ -49,6 +49,9 @@ func (w *Worker) Stream(id string, follower *Worker) {
 			return
 		}
 		cut := s.newProvisional(w.Name, in.epoch, h, nil)
+		if cut.Since = to.cuts[id].Since; in.cutHolder != follower.Name {
+			cut.Since = cut.Cut.Sequence
+		}
 		s.send(&to.process, max(w.isolatedUntil(), follower.isolatedUntil()), func() { to.take(id, cut) })
 		in.cutHolder = follower.Name
 		r.changed()
@@ -58,7 +61,7 @@ func (w *Worker) Stream(id string, follower *Worker) {
 // take keeps a cut in place of the last.
 func (r *run) take(id string, cut heads.Provisional) {
 	before := r.cuts[id]
-	if r.cuts[id] = cut; before.Epoch != cut.Epoch {
+	if r.cuts[id] = cut; !cut.Held().Continues(before.Held()) {
 		r.changed()
 	}
 }

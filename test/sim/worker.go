@@ -339,7 +339,7 @@ func (r *run) report() *placement.Report {
 		state.Running, report.Gone, report.Since = changed, gone, r.known
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.cuts)) {
-		report.Held = append(report.Held, placement.Instance{ID: id, Epoch: r.cuts[id].Epoch, CutSequence: r.cuts[id].Cut.Sequence})
+		report.Held = append(report.Held, placement.Instance{ID: id, Epoch: r.cuts[id].Epoch, CutSequence: r.cuts[id].Cut.Sequence, CutSince: r.cuts[id].Since})
 	}
 	report.Version = r.version
 	for _, e := range state.Running {

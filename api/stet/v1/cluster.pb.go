@@ -3049,7 +3049,9 @@ type Report_Instance struct {
 	// Which of the report's `needs` its last generation has, from 1. Unset means all of the worker's features.
 	Needs uint32 `protobuf:"varint,90,opt,name=needs,proto3" json:"needs,omitempty"`
 	// Of one that is held: the sequence of a recent cut of it here, if the worker's release says. It rises within an epoch.
-	CutSequence   uint64 `protobuf:"varint,310,opt,name=cut_sequence,json=cutSequence,proto3" json:"cut_sequence,omitempty"`
+	CutSequence uint64 `protobuf:"varint,310,opt,name=cut_sequence,json=cutSequence,proto3" json:"cut_sequence,omitempty"`
+	// The sequence of the first since its owner last named this worker as its follower, if both releases say.
+	CutSince      uint64 `protobuf:"varint,311,opt,name=cut_since,json=cutSince,proto3" json:"cut_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3199,6 +3201,13 @@ func (x *Report_Instance) GetNeeds() uint32 {
 func (x *Report_Instance) GetCutSequence() uint64 {
 	if x != nil {
 		return x.CutSequence
+	}
+	return 0
+}
+
+func (x *Report_Instance) GetCutSince() uint64 {
+	if x != nil {
+		return x.CutSince
 	}
 	return 0
 }
@@ -3402,7 +3411,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\x88\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xa6\n" +
 	"\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
@@ -3419,7 +3428,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
 	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12-\n" +
 	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x12\x1c\n" +
-	"\tsame_held\x18\x9f\x01 \x01(\bR\bsameHeld\x1a\x86\x04\n" +
+	"\tsame_held\x18\x9f\x01 \x01(\bR\bsameHeld\x1a\xa4\x04\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -3440,7 +3449,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04busy\x18\x89\x01 \x01(\bR\x04busy\x12\x14\n" +
 	"\x05unrun\x182 \x01(\bR\x05unrun\x12\x14\n" +
 	"\x05needs\x18Z \x01(\rR\x05needs\x12\"\n" +
-	"\fcut_sequence\x18\xb6\x02 \x01(\x04R\vcutSequenceB\x15\n" +
+	"\fcut_sequence\x18\xb6\x02 \x01(\x04R\vcutSequence\x12\x1c\n" +
+	"\tcut_since\x18\xb7\x02 \x01(\x04R\bcutSinceB\x15\n" +
 	"\x13_extra_memory_bytesB\x06\n" +
 	"\x04_hot\x1a_\n" +
 	"\tForwarded\x12\x0e\n" +

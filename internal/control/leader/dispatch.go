@@ -146,7 +146,7 @@ func reportOf(r *v1.Report) *placement.Report {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	for _, in := range r.Held {
-		report.Held = append(report.Held, placement.Instance{ID: in.Id, Epoch: in.Epoch, CutSequence: in.CutSequence})
+		report.Held = append(report.Held, placement.Instance{ID: in.Id, Epoch: in.Epoch, CutSequence: in.CutSequence, CutSince: in.CutSince})
 	}
 	for _, in := range r.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch, Unrun: in.Unrun})

@@ -89,6 +89,8 @@ type Instance struct {
 	Unrun bool
 	// CutSequence, unless it is 0, orders the cuts that workers hold of one epoch.
 	CutSequence uint64
+	// CutSince changes when the worker that holds such a cut has been named the follower again.
+	CutSince uint64
 
 	// countsHot is Hot, or else what was known of its actor.
 	countsHot bool

@@ -108,7 +108,7 @@ func (fo *failovers) probed(c *Command, outcome Outcome) {
 	c.probed.probe = probe{at: fo.s.now, answered: outcome == Done, after: c.probed.current}
 }
 
-// noteHeld takes a worker's own word for the cuts that it has. One that has just begun to hold an actor's has the newest, although the owner
+// noteHeld takes a worker's own word for the cuts that it has. One that has just begun to be sent an actor's, or begun again, has the newest, although the owner
 // may die before it says so. A first report does not show who began last, so the cuts in those are compared.
 func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
 	for _, in := range t.cuts {
@@ -119,7 +119,7 @@ func (fo *failovers) noteHeld(t *tenure, held []Instance, first bool) {
 		}
 	}
 	for _, in := range held {
-		if i, had := searchInstances(t.cuts, in.ID); had && t.cuts[i].Epoch == in.Epoch {
+		if i, had := searchInstances(t.cuts, in.ID); had && t.cuts[i].Epoch == in.Epoch && t.cuts[i].CutSince == in.CutSince {
 			continue
 		}
 		a, cut := fo.s.find(in.ID), heldCut{t.node, in.Epoch, in.CutSequence}

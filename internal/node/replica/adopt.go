@@ -108,7 +108,7 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	if missing, err = c.cache.Take(o); err != nil || len(missing) > 0 {
 		return missing, err
 	}
-	if before.Epoch != o.Epoch {
+	if !o.Held().Continues(before.Held()) {
 		chans.Signal(s.newlyHeld)
 	}
 	if s.noteOffer(c) {
@@ -118,19 +118,19 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 }
 
 // Held returns, by actor, each provisional cut that the set has.
-func (s *Set) Held() map[string]heads.CutID {
+func (s *Set) Held() map[string]heads.HeldCut {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held := map[string]heads.CutID{}
+	held := map[string]heads.HeldCut{}
 	for id, c := range s.copies {
 		if cut := c.cache.Provisional(); cut.Exists() {
-			held[id] = heads.CutID{Epoch: cut.Epoch, Sequence: cut.Cut.Sequence}
+			held[id] = cut.Held()
 		}
 	}
 	return held
 }
 
-// NewlyHeld is signalled when [Set.Held] has a further actor or epoch.
+// NewlyHeld is signalled when [Set.Held] has a further actor, or a cut that does not continue the one before.
 func (s *Set) NewlyHeld() <-chan struct{} { return s.newlyHeld }
 
 // Provisional returns the cut that this worker would adopt if it claimed head, or the zero value.

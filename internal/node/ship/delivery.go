@@ -112,6 +112,7 @@ func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) (taken bool, _ error)
 // offer returns once the follower has taken a cut. It also sends what the follower lacks of earlier cuts, as a new follower does.
 func (d *Delivery) offer(o *snapshot.Offer) error {
 	o.HostFiles = d.feed.source.UnsavedHostFiles(d.hostFiles)
+	o.Since = d.feed.noteOffered(d.to, o.Cut.Sequence)
 	for range mostOffers {
 		d.packs.Wait()
 		if d.ctx.Err() != nil {

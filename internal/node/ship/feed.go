@@ -2,6 +2,7 @@ package ship
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -57,6 +58,8 @@ type Feed struct {
 	progress Progress
 	// held is the sequence of the cut at progress.At, and committed that of the last commit.
 	held, committed uint64
+	// since is the sequence of the first cut that the present follower has been offered, or 0.
+	since uint64
 	// confirmed is when the follower has taken that cut.
 	confirmed time.Time
 }
@@ -72,6 +75,7 @@ func (f *Feed) SetFollower(to Follower) (old Follower) {
 	defer f.mu.Unlock()
 	old, f.follower, f.progress.Address = f.follower, to, to.address
 	if old != to {
+		f.since = 0
 		f.voidLocked()
 	}
 	return old
@@ -128,6 +132,17 @@ func (f *Feed) StillHolds(sequence uint64, at time.Time) bool {
 		f.progress.At = at
 	}
 	return holds
+}
+
+// noteOffered records that a follower is being offered the cut with that sequence. It returns the first that it was since it was named.
+func (f *Feed) noteOffered(to Follower, sequence uint64) (since uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if to != f.follower { // That delivery has been stopped.
+		return 0
+	}
+	f.since = cmp.Or(f.since, sequence)
+	return f.since
 }
 
 // noteTaken records that a follower has the whole cut with that sequence and instant.

@@ -48,3 +48,20 @@ func (brokenSource) OpenSpooled(string) (io.ReadCloser, int64, error) {
 }
 
 func (brokenSource) UnsavedHostFiles([]fileref.HostFile) map[string]int64 { return nil }
+
+func TestAFollowerThatIsNamedAgainIsToldSoWithItsCuts(t *testing.T) {
+	f, sender := NewFeed("a", brokenSource{}), new(Sender)
+	for i, c := range []struct {
+		follower string
+		since    uint64
+	}{{"first", 1}, {"first", 1}, {"second", 3}, {"first", 4}, {"first", 4}} {
+		f.SetFollower(sender.Follower(c.follower, "a"))
+		var o snapshot.Offer
+		o.Cut.Sequence = uint64(i + 1)
+		d := f.Begin(t.Context(), nil)
+		d.Add("a pack")
+		if _, _ = d.Finish(time.Now(), &o); o.Since != c.since {
+			t.Errorf("cut %d goes to the %s follower as one since %d", o.Cut.Sequence, c.follower, o.Since)
+		}
+	}
+}

@@ -28,11 +28,11 @@ type Pretender interface {
 
 // A holder is what reports need of a worker's copies of others' actors.
 type holder interface {
-	Held() map[string]heads.CutID
+	Held() map[string]heads.HeldCut
 	NewlyHeld() <-chan struct{}
 }
 
-// watchHeld makes a new report as soon as the worker has its first cut of an instance, whose owner may not live to tell of that.
+// watchHeld makes a new report as soon as the worker has its first cut since it was named an instance's follower, as the owner may not live to tell of that.
 // Reports do not ask the copies themselves, whose locks can wait for the disk.
 func (w *worker) watchHeld() error {
 	var copies holder
@@ -52,7 +52,7 @@ func (w *worker) watchHeld() error {
 		}
 		held := copies.Held()
 		w.mu.Lock()
-		if !maps.EqualFunc(held, w.held, func(a, b heads.CutID) bool { return a.Epoch == b.Epoch }) { // Only a new leader needs the sequences.
+		if !maps.EqualFunc(held, w.held, heads.HeldCut.Continues) { // Only a new leader needs the sequences.
 			w.version++
 			w.heldSince = w.version
 		}

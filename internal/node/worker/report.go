@@ -145,7 +145,7 @@ func (w *worker) reportLocked() *v1.Report {
 	}
 	if report.SameHeld = report.Since != 0 && report.Since >= w.heldSince; !report.SameHeld {
 		for _, id := range slices.Sorted(maps.Keys(w.held)) {
-			report.Held = append(report.Held, &v1.Report_Instance{Id: id, Epoch: w.held[id].Epoch, CutSequence: w.held[id].Sequence})
+			report.Held = append(report.Held, &v1.Report_Instance{Id: id, Epoch: w.held[id].Epoch, CutSequence: w.held[id].Sequence, CutSince: w.held[id].Since})
 		}
 	}
 	for _, s := range state.Stuck {

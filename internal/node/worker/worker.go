@@ -145,7 +145,7 @@ type worker struct {
 	tenure  *tenure
 	running map[string]*running
 	// held has the epoch of each actor elsewhere of which this worker has a cut, from the report's version heldSince on.
-	held      map[string]heads.CutID
+	held      map[string]heads.HeldCut
 	heldSince uint64
 	// version counts the changes of the report, and known is the one that the leader has.
 	// It starts above that of every earlier process, whose lease this one may renew.
