@@ -67,6 +67,8 @@ So the work on frames now takes half of the processors at most, and waits behind
 
 ## The deadline
 
+[One clock](one-clock-for-a-cut.md) has since replaced what this section describes.
+
 With six bursts on one disk, the store took 145 MB/s, and five takeovers gave up at their deadlines of 10 to 30 s. Those actors lost 24 to 73 s, though each had been running unheard.
 An upload now goes on while its actor runs unheard and the store answers, until 45 s after the owner's last offer. That leaves 15 s of the promised minute for the last generation. Only the simulator has tried it.
 At first the leader's rival, or one failed call beyond the old deadline, [still gave the cut up](bugs/a-late-failure-ended-a-takeover.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Time beyond the first 10 to 30 s was earned only while the actor ran unheard. An instance that has waited 2 s for the outside is replaced by a frozen one, and a Salvage runs none. The 45 s also counted from the owner's last offer, and not from its death.
 
-**Fix.** [One clock](one-clock-for-a-cut.md) in place of seven timers, and a rival with the last generation beside each late upload.
+**Fix.** [One clock](../one-clock-for-a-cut.md) in place of seven timers, and a rival with the last generation beside each late upload.
 
 **Cost.** See there. The leader reads the head once a second for each takeover that lasts over a second.
 

@@ -3,7 +3,7 @@ package lease
 import "time"
 
 // Once an actor's owner is silent, the cut that its follower has is the actor's state. A sound one is given up only so that
-// the last generation can run within a minute of the death. See journal/bugs/one-clock-for-a-cut.md.
+// the last generation can run within a minute of the death. See journal/one-clock-for-a-cut.md.
 const (
 	// CutTime is for how long after the death the store may still take that cut.
 	CutTime = 45 * time.Second

@@ -3,7 +3,7 @@
 ## Problem
 
 Seven timers decided when a follower's cut was given up: 10 to 30 s by how much newer the cut was, 10 s more for each advance of its upload, 45 s from the last offer, and on the leader 15 s for a stalled holder, 35 s for a Salvage, 35 s before a rival and 30 s for a drain.
-None counted from the death, and they applied in different states. [One connection](one-connection-cost-a-takeover-its-cut.md) or an owner that had been late with its offers cost the cut after about 10 s, with most of the promised minute unused.
+None counted from the death, and they applied in different states. [One connection](bugs/one-connection-cost-a-takeover-its-cut.md) or an owner that had been late with its offers cost the cut after about 10 s, with most of the promised minute unused.
 
 ## The rule
 
