@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
@@ -171,4 +172,24 @@ func TestAnAllowedNameOpensNoOtherSiteAtItsAddress(t *testing.T) {
 	if got, err := fetch("https://other.example"); got != "other.example" {
 		t.Errorf("another site within an allowed range gives %q: %v", got, err)
 	}
+}
+
+func TestAnUpdateResetsOnlyTheConnectionsToASiteThatItForbids(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	server := &http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Host) })}
+	go server.Serve(tls.NewListener(networktest.Listen(t, c.World.Outside, ":443"), anyTLS())) //nolint:errcheck // It ends with the test.
+	defer server.Close()
+	c.Run("run", "--name=a", "--outbound=api.example,other.example", "--", "python3", "-uc", `
+import http.client, signal, ssl
+def ask(c): c.request("GET", "/"); return c.getresponse().read().decode()
+stays, goes = (http.client.HTTPSConnection(host, context=ssl._create_unverified_context()) for host in ("api.example", "other.example"))
+print("open:", ask(stays), ask(goes))
+try: goes.sock.recv(1)
+except OSError: pass
+print("still:", ask(stays))
+signal.pause()`)
+	awaitPrinted(c, "a", "open: api.example other.example")
+	c.Run("update", "a", "--outbound=api.example")
+	awaitPrinted(c, "a", "still: api.example")
 }

@@ -227,9 +227,9 @@ func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string
 }
 
 // ResumeForwarded is like Resume, for the instance itself to call the worker at Address.
-// The error is ErrNoHost if that host is not reached in time.
-func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string, reach time.Duration) (Conn, error) {
-	return in.upgrade(ctx, config, "forwarded", stream, http.Header{StreamHeader: {stream}}, reach)
+// The error is ErrNoHost if that host is not reached in time. Sites, if there are any, replace those of [Instance.Connect].
+func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string, reach time.Duration, sites ...string) (Conn, error) {
+	return in.upgrade(ctx, config, "forwarded", stream, http.Header{StreamHeader: {stream}, SiteHeader: sites}, reach)
 }
 
 // Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.

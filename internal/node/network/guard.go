@@ -69,6 +69,28 @@ func (g *Guard) Restore(data []byte) {
 // Apply makes the rules hold, and resets the TCP connections that they no longer allow. Call it before [Link.Open], and at each change.
 // Nil allows all, and must not follow other rules.
 func (g *Guard) Apply(rules *spec.Outbound) error {
+	err := g.apply(rules)
+	if changed := g.link.node.onRules.Load(); changed != nil {
+		(*changed)(g.link.node.actorAt(slotAddr(g.link.slot)))
+	}
+	return err
+}
+
+// OnRules has changed called with an actor's ID after each [Guard.Apply], which may have changed its [Node.Sites].
+func (n *Node) OnRules(changed func(id string)) { n.onRules.Store(&changed) }
+
+// Sites returns the hosts that the actor with an ID may ask an address for, or nil if it may ask for any.
+func (n *Node) Sites(id string, addr netip.Addr) []string {
+	n.mu.Lock()
+	slot, linked := n.links[id]
+	n.mu.Unlock()
+	if g, guarded := n.dns.guards.Load(slotAddr(slot).String()); linked && guarded {
+		return g.(*Guard).sitesAt(addr)
+	}
+	return nil
+}
+
+func (g *Guard) apply(rules *spec.Outbound) error {
 	hasOwn := rules != nil
 	if g.link.relayed.Load() {
 		rules = cmp.Or(rules, &spec.Outbound{Allow: prefixes("0.0.0.0/0")})

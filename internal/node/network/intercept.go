@@ -224,14 +224,6 @@ func (a *Attempt) send(mark int) error {
 	return errors.Join(closed, err)
 }
 
-// Sites returns the hosts that the actor may ask the far end for, or nil if it may ask for any.
-func (a *Attempt) Sites() []string {
-	if g, guarded := a.by.node.dns.guards.Load(flowOf(a.syn).link.String()); guarded {
-		return g.(*Guard).sitesAt(a.To.Addr())
-	}
-	return nil
-}
-
 // Pass lets the actor connect by itself.
 func (a *Attempt) Pass() {
 	if err := a.send(markPass); err != nil {

@@ -71,6 +71,7 @@ type Node struct {
 	dns    *Resolver
 	// interceptor is nil unless the configuration asks for it.
 	interceptor *interceptor
+	onRules     atomic.Pointer[func(id string)]
 	spoiler     *ebpf.Program
 
 	stopKeeping func()

@@ -228,6 +228,11 @@ func (e *egress) serveResume(rw http.ResponseWriter, req *http.Request) {
 			e.mu.Unlock()
 			return tunnel.ErrReset
 		}
+		if err := c.far.sites.narrow(req.Header.Values(tunnel.SiteHeader)); err != nil {
+			c.stop(fmt.Errorf("%w: %w", errOtherSite, err))
+			e.mu.Unlock()
+			return tunnel.ErrReset
+		}
 		c.caller = epoch
 		served := c.conn
 		e.mu.Unlock()

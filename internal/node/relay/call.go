@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -37,8 +40,33 @@ func (s *Set) callForwarder(ctx context.Context, c *conn, last error) (net.Conn,
 				return nil, err
 			}
 		}
-		return forwarder.ResumeForwarded(ctx, config, c.Stream, reach)
+		return forwarder.ResumeForwarded(ctx, config, c.Stream, reach, s.sitesOf(c)...)
 	})
+}
+
+// sitesOf returns the only hosts that a connection may ask for, or nil.
+func (s *Set) sitesOf(c *conn) []string {
+	if !c.Egress || s.node.config.Network == nil {
+		return nil
+	}
+	return s.node.config.Network.Sites(s.id, c.Remote.Addr())
+}
+
+// rulesChanged has an actor's connections call their egress nodes anew, which then hold them to its present sites.
+func (n *Node) rulesChanged(id string) {
+	n.mu.Lock()
+	sets := slices.Collect(maps.Keys(n.sets))
+	n.mu.Unlock()
+	for _, s := range sets {
+		if s.id != id {
+			continue
+		}
+		for _, c := range s.list() {
+			if s.sitesOf(c) != nil {
+				chans.Signal(c.recall)
+			}
+		}
+	}
 }
 
 // resetForwardersLocked resets, in the background, the instance's streams at the workers that forward them.

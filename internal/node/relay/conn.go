@@ -117,6 +117,8 @@ type conn struct {
 	inside bool
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
+	// recall ends the session of a connection that this side calls for, so that it calls again.
+	recall chan struct{}
 	// first, if not nil, is the connection for its first session.
 	first net.Conn
 	// free, if not nil, gives back its place on the worker.
@@ -190,7 +192,7 @@ func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn,
 	if s.facesActor = r.Role != forwarded; !r.At.over {
 		s.origin = new(r.At.Taken - r.Kept)
 	}
-	c := &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}
+	c := &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn), recall: make(chan struct{}, 1)}
 	c.answered.Store(*cmp.Or(r.Answered, new(int64(r.Kept+taken))))
 	c.multiplexed.Store(r.Multiplexed)
 	return c, nil
@@ -322,6 +324,9 @@ func (c *conn) run(ctx context.Context, transport net.Conn) (next net.Conn, err 
 	case next = <-c.calls:
 		cancel()
 		return next, <-result
+	case <-c.recall:
+		cancel()
+		return nil, <-result
 	case err := <-result:
 		return nil, err
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/network"
@@ -40,14 +42,15 @@ func (n *Node) intercepted(a *network.Attempt) {
 		ctx, cancel := context.WithTimeout(s.ctx, connectTime+patience)
 		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch, Tenant: s.owner.Tenant, Injected: a.Injected()}
 		var transport net.Conn
+		sites := n.config.Network.Sites(a.Actor, a.To.Addr())
 		err := s.adoptAt(ctx, address) // The call would reset what has yet to be claimed.
 		if err == nil || errors.Is(err, tunnel.ErrReset) {
-			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless, a.Sites()...)
+			transport, err = egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless, sites...)
 		}
 		cancel()
 		switch {
 		case err == nil:
-			s.join(a, stream, transport)
+			s.join(a, stream, transport, sites)
 			return
 		case s.ctx.Err() != nil || errors.Is(err, tunnel.ErrReset): // A later instance has replaced it.
 			return
@@ -112,7 +115,7 @@ func (s *Set) countOutbound() (n int) {
 }
 
 // join completes an attempt whose far end has answered. One that a move has overtaken is made again from the next worker.
-func (s *Set) join(a *network.Attempt, stream string, transport net.Conn) {
+func (s *Set) join(a *network.Attempt, stream string, transport net.Conn, sites []string) {
 	// No cut for a move may find the actor connected to a socket that the set lacks.
 	s.joining.RLock()
 	defer s.joining.RUnlock()
@@ -130,9 +133,12 @@ func (s *Set) join(a *network.Attempt, stream string, transport net.Conn) {
 	}
 	c.first = transport
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.addLocked(c)
 	s.startLocked(c, patience)
+	s.mu.Unlock()
+	if !slices.Equal(sites, s.sitesOf(c)) { // The rules have changed during the connect.
+		chans.Signal(c.recall)
+	}
 }
 
 func (s *Set) accept(a *network.Attempt, r record) (*conn, error) {

@@ -118,6 +118,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	if config.Network != nil {
 		config.Network.Intercept(n.intercepted)
+		config.Network.OnRules(n.rulesChanged)
 	}
 	if config.Gateways != nil {
 		go n.watchGateways()

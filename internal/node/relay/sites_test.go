@@ -2,6 +2,8 @@ package relay
 
 import (
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -49,6 +51,8 @@ func TestOnlyTheAllowedSitesAreAskedFor(t *testing.T) {
 		"a binary protocol that carries a request": {"\x05\x01\x00" + bad, true},
 		"PostgreSQL":                        {postgresTLS + helloFor(t, "api.example"), true},
 		"a length that looks like a record": {"\x16\x01\x00\x00\x07" + strings.Repeat("\x00", 273), true},
+		"MongoDB's 790 bytes":               {"\x16\x03\x00\x00\x01\x00\x00\x00" + strings.Repeat("x", 782), true},
+		"MongoDB's 788 bytes":               {"\x14\x03\x00\x00\x01\x00\x00\x00" + strings.Repeat("x", 780), true},
 		"a logged request":                  {`<14>Jan 10 web "GET / HTTP/1.1" 200` + "\n", true},
 		"a path that is not escaped":        {"GET /100% HTTP/1.1\r\nHost: api.example\r\n\r\n" + good, true},
 		"a URL":                             {"GET http://api.example:80/a HTTP/1.1\r\nHost: api.example\r\n\r\n", true},
@@ -59,6 +63,7 @@ func TestOnlyTheAllowedSitesAreAskedFor(t *testing.T) {
 		"TLS to another in small records": {inRecords(helloFor(t, "other.example")), false},
 		"TLS to the wildcard's own name":  {helloFor(t, "example.org"), false},
 		"TLS after an alert":              {"\x15\x03\x01\x00\x02\x01\x5a" + helloFor(t, "other.example"), false},
+		"TLS after an empty record":       {"\x16\x03\x01\x00\x00" + helloFor(t, "other.example"), false},
 		"TLS of no version":               {"\x16\x00" + helloFor(t, "other.example")[2:], false},
 		"PostgreSQL to another":           {postgresTLS + helloFor(t, "other.example"), false},
 		"in the header beside a URL":      {"GET http://api.example/" + bad[len("GET /"):], false},
@@ -83,6 +88,26 @@ func TestOnlyTheAllowedSitesAreAskedFor(t *testing.T) {
 			if check.close(); (refusal == nil) != c.allowed {
 				t.Errorf("%s, in pieces of %d: %v", name, size, refusal)
 			}
+		}
+	}
+}
+
+func TestNarrowerSitesEndTheConnectionsThatHaveAskedForOthers(t *testing.T) {
+	const get = "GET / HTTP/1.1\r\nHost: %s\r\n\r\n"
+	for _, before := range [][]string{nil, {"api.example", "other.example"}} {
+		for output, stays := range map[string]bool{
+			"": true, "SSH-2.0\r\n": true, helloFor(t, "api.example"): true, fmt.Sprintf(get, "api.example"): true,
+			helloFor(t, "other.example"): false, fmt.Sprintf(get+get, "other.example", "api.example"): false,
+		} {
+			c := newSiteCheck(before)
+			check(t, errors.Join(c.check(0, []byte(output)), c.narrow(nil), c.narrow(before)))
+			if err := c.narrow([]string{"api.example"}); (err == nil) != stays {
+				t.Errorf("%.40q under %q: %v", output, before, err)
+			}
+			if more := fmt.Sprintf(get, "other.example"); output == "" && c.check(0, []byte(more)) == nil {
+				t.Errorf("under %q, an open connection may go on to ask for a forbidden site", before)
+			}
+			c.close()
 		}
 	}
 }
