@@ -16,6 +16,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Export and import](export.md)
 - [Outbound rules by host name](outbound-by-name.md)
 - [Secrets that stay outside actors](secrets.md)
+- [A proxy that changes nothing but the header](faithful-proxy.md)
 - [A record to bill from](usage-feed.md)
 - [An instance's life as a state machine](instance-life.md)
 - [Saving as a state machine](save-machine.md)

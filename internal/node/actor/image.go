@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
@@ -45,8 +46,9 @@ type imageCopy struct {
 	kept     context.Context
 	drop     context.CancelFunc
 	stocking bool
-	// optional says that its users can do without it.
+	// optional says that its users can do without it. GiveUp removes it, if so or if it has none.
 	optional bool
+	giveUp   func()
 }
 
 func openImageCache(dir string, repo *snapshot.Repo, ledger *capacity.Ledger) (*imageCache, error) {
@@ -76,7 +78,8 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 				m.claim.Remove()
 			}
 		}
-		m.claim = c.ledger.Claim(c.cache(build), capacity.UnusedImage, func() { remove(true) })
+		m.giveUp = func() { remove(true) }
+		m.claim = c.ledger.Claim(c.cache(build), capacity.UnusedImage, m.giveUp)
 		m.expiry = time.AfterFunc(keepImage, func() { remove(false) })
 		c.copies[build] = m
 	}
@@ -120,25 +123,29 @@ func (c *imageCache) hold(ctx context.Context, w want) (kept context.Context, _ 
 	})
 	if !m.stocking {
 		m.stocking = true
-		go c.stock(m.kept, w.build, w.ring, w.locate)
+		go c.stock(m, w)
 	}
 	return m.kept, os.MkdirAll(c.cache(w.build), 0o700)
 }
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
-func (c *imageCache) stock(ctx context.Context, build string, ring *keyring.Ring, locate locator) {
+func (c *imageCache) stock(m *imageCopy, w want) {
+	ctx, build := m.kept, w.build
 	stocked := filepath.Join(c.cache(build), stockedFile)
 	_ = timers.Sleep(ctx, time.Second)
 	_ = retry.Do(ctx, 2*time.Second, time.Minute, func() error { // It fails only when nobody needs the build.
 		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
 			return nil
 		}
-		manifest, err := locate(ctx)
+		manifest, err := w.locate(ctx)
 		if err == nil {
-			err = c.repo.Packs.WithCache(c.cache(build)).WithRing(ring).StockSpace(ctx, manifest, volume.Space)
+			err = c.repo.Packs.WithCache(c.cache(build)).WithRing(w.ring).StockSpace(ctx, manifest, volume.Space)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
+		}
+		if errors.Is(err, syscall.ENOSPC) { // Half a copy would keep its users waiting for the store for good.
+			m.giveUp()
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot fetch all of an image", "build", build, "error", err)

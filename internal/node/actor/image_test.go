@@ -49,3 +49,18 @@ func TestAForksCopyOfItsParentGivesWayOnAFullDisk(t *testing.T) {
 	}
 	must(image.Err())
 }
+
+func TestAForksCopyThatCannotBeFinishedIsGivenUp(t *testing.T) {
+	ledger := capacity.New(t.TempDir(), nil)
+	ledger.Look()
+	c, err := openImageCache(t.TempDir(), nil, ledger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, err := c.hold(t.Context(), want{build: "parent", optional: 1, locate: func(context.Context) (format.Ref, error) { return format.Ref{}, unix.ENOSPC }})
+	select {
+	case <-kept.Done():
+	case <-time.After(time.Minute):
+		t.Errorf("it is kept: %v", err)
+	}
+}
