@@ -104,9 +104,8 @@ func workerCommand() *cobra.Command {
 
 func holdCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "hold", Short: "Keep a node's drain waiting until the operator deletes this pod, or the worker is gone", Args: cobra.NoArgs,
+		Use: "hold", Short: "Keep an evicted pod running until the operator deletes it, or the worker is gone", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			<-cmd.Context().Done()
 			return pod.AwaitSilence(context.WithoutCancel(cmd.Context()), workerHealth, 30*time.Second)
 		},
 	}

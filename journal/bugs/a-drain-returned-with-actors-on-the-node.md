@@ -9,5 +9,6 @@ Found by a tester of 13a1cdef, a model, on Kubernetes 1.34.
 | A drain within a second of an uncordon, and all later ones | The old hold went before the next was made, and a leaving node never got one | `TestADrainWaitsHoweverSoonAfterAnUncordon`, `TestALeavingNodeWithActorsGetsAHoldBack` |
 | A worker that joined after its node's drain took actors | "No such worker" counted as drained, though it cordons nothing | `TestANewWorkerJoinsOnlyWhereADrainWouldWaitForIt` |
 | Found while fixing: a drain between two pods of an upgrade | A node without a worker's pod lost its hold | `TestANodeIsHeldBetweenTwoPodsOfItsWorker` |
+| Found while fixing: an eviction just after a hold's start | SIGTERM ended its program before that had a handler | `TestTheChart/has_a_hold_that_no_early_signal_ends` |
 
-**Fix and cost.** [One rule](../one-rule-for-holds.md) replaces those cases. `TestNoDrainReturnsWhileItsWorkerHasOrCanTakeAnActor` tries random orders.
+**Fix and cost.** [One rule](../one-rule-for-holds.md) replaces those cases. `TestNoDrainReturnsWhileItsWorkerHasOrCanTakeAnActor` tries random orders, and `TestACordonIsSeenSoonAfterTheAPIServerIsBack` bounds the caches' lag.

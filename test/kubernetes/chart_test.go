@@ -130,6 +130,10 @@ func TestTheChart(t *testing.T) {
 		}
 	})
 
+	t.Run("has a hold that no early signal ends", func(t *testing.T) {
+		checkHoldOutlastsSignals(t, h.pods(t)["hold"].Containers[0].Command)
+	})
+
 	t.Run("runs no store beside a bucket", func(t *testing.T) {
 		pods := h.pods(t, "--set=s3.endpoint=https://s3.example.com,s3.secret=keys,egress.replicas=0,gateways.tlsSecret=tls,gateways.url=https://a.example.com")
 		_, store := pods["store"]

@@ -14,7 +14,6 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/client-go/informers"
 	listers "k8s.io/client-go/listers/core/v1"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -23,7 +22,7 @@ import (
 )
 
 const (
-	// passEvery spaces the passes over all nodes. One in which no node leaves or returns reads only the informers' caches.
+	// passEvery spaces the passes over all nodes. One in which no node leaves or returns reads only the caches.
 	passEvery = 500 * time.Millisecond
 	// listTime bounds the wait for Stet's list of nodes. That asks every store node, so listEvery spaces the lists that no hold waits for.
 	listTime, listEvery = 5 * time.Second, 5 * time.Second
@@ -76,14 +75,9 @@ type term struct {
 func (n Nodes) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	all := informers.NewSharedInformerFactory(n.Kube, 0)
-	own := informers.NewSharedInformerFactoryWithOptions(n.Kube, 0, informers.WithNamespace(n.Namespace),
-		informers.WithTweakListOptions(func(o *metav1.ListOptions) { o.LabelSelector = releaseLabel + "=" + n.Name }))
-	t := &term{Nodes: n, nodes: all.Core().V1().Nodes().Lister(), pods: own.Core().V1().Pods().Lister(), jobs: map[string]*job{}}
-	for _, factory := range []informers.SharedInformerFactory{all, own} {
-		factory.Start(ctx.Done())
-		factory.WaitForCacheSync(ctx.Done()) // It fails only when ctx ends.
-	}
+	nodes := mirror(ctx, n.Release, n.Kube.CoreV1().Nodes(), "", &corev1.Node{})
+	pods := mirror(ctx, n.Release, n.Kube.CoreV1().Pods(n.Namespace), releaseLabel+"="+n.Name, &corev1.Pod{})
+	t := &term{Nodes: n, nodes: listers.NewNodeLister(nodes), pods: listers.NewPodLister(pods), jobs: map[string]*job{}}
 	var last string
 	for ctx.Err() == nil {
 		err := t.pass(ctx)

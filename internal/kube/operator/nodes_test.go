@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/watch"
+	clienttesting "k8s.io/client-go/testing"
 
 	"github.com/stet-run/stet/internal/cli/join"
 )
@@ -148,6 +152,26 @@ func TestAChangedTimeoutReachesExistingNodes(t *testing.T) {
 		if grace := r.expectService().Spec.TerminationGracePeriodSeconds; grace == nil || *grace != 3600 {
 			t.Errorf("the hold's grace is %v", grace)
 		}
+	})
+}
+
+func TestACordonIsSeenSoonAfterTheAPIServerIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newBusyRig(t)
+		var away atomic.Bool
+		away.Store(true)
+		r.api.PrependWatchReactor("*", func(clienttesting.Action) (bool, watch.Interface, error) {
+			if away.Load() {
+				return true, nil, syscall.ECONNREFUSED
+			}
+			return false, nil, nil
+		})
+		go func() { _ = r.Nodes.Run(t.Context()) }() // It ends with the test.
+		time.Sleep(10 * time.Minute)
+		away.Store(false)
+		r.mark(cordon)
+		time.Sleep(2 * time.Second)
+		r.expectState("draining")
 	})
 }
 

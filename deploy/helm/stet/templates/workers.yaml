@@ -95,5 +95,6 @@ template:
     containers:
       - name: hold
         image: {{ include "stet.image" . | quote }}
-        command: [stet-kube, hold]
+        # SIGTERM would end stet-kube while that starts. It cannot end a shell that is a container's first process.
+        command: [sh, -c, "trap 'stet-kube hold; exit $?' TERM; sleep infinity & wait"]
         securityContext: {{- include "stet.unprivileged" . | nindent 10 }}
