@@ -135,6 +135,9 @@ func absentKey() string { return fmt.Sprint("probe/reachable-", rand.Uint32()) }
 func ailing(err error) bool { return !Definite(err) && !slowDown(err) }
 
 func (e *endpoint) observe(err error) {
+	if keys, renewable := e.router.bucket.keys.(*chain); renewable {
+		keys.observe(err)
+	}
 	_, answered := errors.AsType[smithy.APIError](err)
 	failed := ailing(err)
 	if !e.suspect.Swap(failed) && failed && !answered {

@@ -19,8 +19,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -41,6 +39,7 @@ type bucket struct {
 	room        roomNews
 	sums        checksums
 	identity    identity
+	keys        aws.CredentialsProvider
 	alerts      atomic.Uint64
 	streams     atomic.Bool // the store has said that it takes commit streams
 
@@ -76,7 +75,7 @@ func NewS3(cfg Config) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
+	b := &bucket{name: &cfg.Bucket, keys: keys, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
 	b.identity.load(cfg)
 	b.introductions.Interval = lastProbe
 	for _, url := range cfg.Endpoints {
@@ -108,17 +107,6 @@ func NewS3(cfg Config) (Store, error) {
 		})})
 	}
 	return b, nil
-}
-
-func (cfg Config) credentials() (aws.CredentialsProvider, error) {
-	if cfg.AccessKey != "" {
-		return credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""), nil
-	}
-	chain, err := config.LoadDefaultConfig(context.Background(), config.WithRegion(cfg.Region))
-	if err != nil {
-		return nil, fmt.Errorf("find credentials for the store: %w", err)
-	}
-	return chain.Credentials, nil
 }
 
 // dial makes a connection that drops what it has not sent when it is closed. The kernel would otherwise

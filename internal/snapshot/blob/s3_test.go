@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,6 +140,45 @@ func TestProbeRefusesAStoreWhoseSwapsAreNotAtomic(t *testing.T) {
 	}
 }
 
+// withoutCredentials keeps the host's own from a test.
+func withoutCredentials(t *testing.T) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+}
+
+func TestARenewedFileOfCredentialsIsReadOnceTheOldOnesAreRefused(t *testing.T) {
+	var valid atomic.Value
+	service := httptest.NewServer(tagged(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Amz-Security-Token") != valid.Load() {
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(w, "<Error><Code>ExpiredToken</Code></Error>")
+		}
+	}))
+	defer service.Close()
+	file := filepath.Join(t.TempDir(), "credentials")
+	withoutCredentials(t)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	renew := func(token string) error {
+		valid.Store(token)
+		return os.WriteFile(file, []byte("[default]\naws_access_key_id=a\naws_secret_access_key=s\naws_session_token="+token), 0o600)
+	}
+	first := renew("first")
+	s, err := blob.NewS3(blob.Config{Endpoints: []string{service.URL}, Bucket: "b"})
+	if err := errors.Join(first, err); err != nil {
+		t.Fatal(err)
+	}
+	remove := func(ctx context.Context) error { return s.Delete(ctx, "key") }
+	if err := errors.Join(remove(t.Context()), renew("second"), blob.Retry(t.Context(), 0, remove)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestCredentialsComeFromTheChain(t *testing.T) {
 	metadata := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
@@ -157,13 +198,7 @@ func TestCredentialsComeFromTheChain(t *testing.T) {
 		fmt.Fprint(w, key, " ", r.Header.Get("X-Amz-Security-Token"))
 	}))
 	defer service.Close()
-	for _, variable := range os.Environ() {
-		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
-			t.Setenv(name, "")
-		}
-	}
-	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	withoutCredentials(t)
 	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", metadata.URL)
 	signs := func(key, want string) {
 		t.Helper()
