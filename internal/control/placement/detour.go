@@ -19,7 +19,8 @@ func (s *Scheduler) Detours(name string) (addresses []string) {
 	if n.reachedAt == 0 || !n.StoreAway || !s.storeWorks() {
 		n.reachedAt = s.now
 	}
-	if s.now < n.reachedAt+sickAfter {
+	n.lacksStore = s.now >= n.reachedAt+sickAfter
+	if !n.lacksStore {
 		return nil
 	}
 	first := s.rand.IntN(len(s.nodeList))

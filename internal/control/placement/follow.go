@@ -80,7 +80,7 @@ func (a *actor) wantsFollower() bool {
 
 // mayFollow includes workers that are silent or next in line. To leave those out would move many copies for a short while.
 func (n *node) mayFollow() bool {
-	return len(n.tenures) > 0 && n.Address != "" && !n.draining() && !n.sick
+	return len(n.tenures) > 0 && n.Address != "" && !n.draining() && !n.sick && !n.lacksStore
 }
 
 func (fo *failovers) candidates() (all []candidate) {

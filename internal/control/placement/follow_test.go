@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
@@ -59,5 +60,25 @@ func TestTheLossOfAHotActorsFollowerIsUrgent(t *testing.T) {
 	f.nodes[a.Follower].Cordoned = true
 	if !f.FollowerLost() || !f.Followers().Lists()[a.at.node.Address].Urgent || f.FollowerLost() {
 		t.Error("its owner is not told of the next at once, or is told again and again")
+	}
+}
+
+// No detour helps a worker whose credentials the store refuses.
+func TestAWorkerThatAloneLacksTheStoreFollowsNobody(t *testing.T) {
+	f := newSlotFleet(t, 4)
+	for _, n := range f.nodeList {
+		n.Address = n.Name
+	}
+	a := f.create("")
+	a.Spec.Sooner, a.Phase = true, Running
+	f.now++
+	first := f.failovers.follower(a, a.at.node)
+	follows := func(storeAway bool, since time.Duration) bool {
+		first.StoreAway, first.reachedAt, f.fleet.until = storeAway, f.now-since, 0
+		f.Detours(first.Name)
+		return f.failovers.follower(a, a.at.node) == first
+	}
+	if !follows(true, sickAfter/2) || follows(true, sickAfter) || !follows(false, sickAfter) {
+		t.Error("it is replaced too soon, not at all, or for good")
 	}
 }

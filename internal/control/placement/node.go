@@ -84,6 +84,8 @@ type node struct {
 	slowUntil time.Duration
 	// reachedAt is when it last reached the store, or most others did not either.
 	reachedAt time.Duration
+	// lacksStore says that this was long ago. It could commit no cut that it follows.
+	lacksStore bool
 	// storeAwayAt is when it last said that it cannot reach the store.
 	storeAwayAt time.Duration
 	// unsaved counts the instances that it reports so.
