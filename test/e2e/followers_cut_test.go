@@ -7,35 +7,49 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
-// The follower stalls until the dead worker has long been empty, so its head names the older generation at that time.
+// awaitProbes returns once the leader has made so many further probes of a follower that stalls.
+func (a hotAgent) awaitProbes(further int) {
+	count := func() (probes int) {
+		for _, leader := range []string{"controller-1", "controller-2", "controller-3"} {
+			log, _ := os.ReadFile(a.c.Node(leader).Log)
+			probes += strings.Count(string(log), "msg=probe ")
+		}
+		return probes
+	}
+	want := count() + further
+	a.c.Eventually(func() error {
+		if count() < want {
+			return errors.New("the leader does not wait for the follower")
+		}
+		return nil
+	})
+}
+
+// The drain finds the dead worker empty while the follower stalls, so the head names the older generation at that time.
 func TestADrainNamesTheGenerationThatAFollowerCommits(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "3", starved, "--lease=5s")
 	_, before := a.ahead()
 	a.c.Run("fault", "hang", before.Node)
 	a.c.Run("fault", "hang", before.Follower)
-	drained := make(chan error, 1)
-	go func() {
-		_, err := a.c.Try("node", "drain", before.Node)
-		drained <- err
-	}()
-	a.c.Eventually(func() error {
-		probes := 0
-		for _, leader := range []string{"controller-1", "controller-2", "controller-3"} {
-			log, _ := os.ReadFile(a.c.Node(leader).Log)
-			probes += strings.Count(string(log), "msg=probe ")
-		}
-		if probes < 3 {
-			return errors.New("the leader has yet to wait for the follower")
-		}
-		return nil
-	})
 	a.wipe(before.Node)
+	a.awaitProbes(1)
+	began, drained := make(chan struct{}), make(chan error, 1)
+	noteBegun := sync.OnceFunc(func() { close(began) })
+	admin := a.c.Client()
+	go func() {
+		defer noteBegun()
+		drained <- admin.Drain(t.Context(), []string{before.Node}, func(*v1.DrainResponse) { noteBegun() })
+	}()
+	<-began
+	a.awaitProbes(2)
 	stored := a.stored()
 	a.c.Run("fault", "resume", before.Follower)
 	now := a.awaitFailover(before)
