@@ -4,8 +4,9 @@
 
 **Cause.** The owner forgot its follower's cut only at a commit or a change of follower.
 
-**Fix.** It also does when a delivery fails. While the store lacks a cut of a resting actor, that is delivered again every few seconds, so a follower's death shows within seconds, and a hang within 10 s more.
+**Fix.** It also does when a delivery fails, or when an offer or a pack of up to 1 MiB goes unanswered for 3 s. While the store lacks a cut of a resting actor, that is delivered again every few seconds.
+The first fix waited for the failure. A call to a dead host takes 10 s for that, and the case failed in one run of two.
 
-**Cost.** After one failed delivery to a living follower, the work at risk is overstated until the next cut arrives.
+**Cost.** After one such delivery to a living follower, the work at risk is overstated until the next cut arrives. A hot actor's dead follower can still count for 10 s, since its large packs may take that long.
 
-**Test.** `TestAFollowersCutStopsCountingOnceADeliveryFails`.
+**Tests.** `TestAFollowersCutStopsCountingOnceADeliveryFails` and `TestAFollowersCutStopsCountingLongBeforeACallToItsDeadHostFails`.

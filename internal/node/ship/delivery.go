@@ -19,6 +19,8 @@ const (
 	deliveryWidth, followerPatience = 8, 10 * time.Second
 	// A host file has that time once more for each patienceBytes.
 	patienceBytes = 16 << 20
+	// A follower that lives takes a pack of up to promptBytes within heldFor.
+	promptBytes = 1 << 20
 	// mostOffers is how often one offer is made to a follower that keeps lacking packs.
 	mostOffers = 4
 )
@@ -77,7 +79,15 @@ func (d *Delivery) send(key string) error {
 		return err
 	}
 	defer pack.Close()
+	if size <= promptBytes {
+		defer d.doubtIfSilent().Stop()
+	}
 	return d.feed.putPack(d.ctx, followerPatience, d.to, key, pack, size)
+}
+
+// doubtIfSilent stops the follower's last cut from counting, unless the timer is stopped soon. A call to a dead host fails only much later.
+func (d *Delivery) doubtIfSilent() *time.Timer {
+	return time.AfterFunc(heldFor, func() { d.feed.doubt(d.to) })
 }
 
 func (d *Delivery) sendHostFile(f fileref.HostFile) error {
@@ -101,7 +111,7 @@ func (d *Delivery) Finish(at time.Time, o *snapshot.Offer) (taken bool, _ error)
 	} else if err == nil {
 		d.feed.noteTaken(d.to, o.Cut.Sequence, at)
 	} else {
-		d.feed.noteFailed(d.to)
+		d.feed.doubt(d.to)
 	}
 	if failed := err != nil; d.feed.failing.Swap(failed) != failed && failed {
 		slog.Info("a follower stays behind", "id", d.feed.id, "reason", err)
@@ -119,7 +129,9 @@ func (d *Delivery) offer(o *snapshot.Offer) error {
 			return context.Cause(d.ctx)
 		}
 		ctx, cancel := context.WithTimeout(d.ctx, followerPatience)
+		doubt := d.doubtIfSilent()
 		missing, err := d.to.offer(ctx, o)
+		doubt.Stop()
 		cancel()
 		if err != nil || len(missing) == 0 {
 			return err

@@ -35,7 +35,7 @@ type Progress struct {
 	// Address is that of the present follower, or empty.
 	Address string
 	// At is the instant of the provisional cut that the follower was last known to have, or zero.
-	// It is zero if the store has that cut or a later one, and if a delivery has failed since.
+	// It is zero if the store has that cut or a later one, and if a delivery has since failed or gone unanswered.
 	At time.Time
 	// Holder is the address of the last follower to have taken a whole provisional cut, until the store has caught up.
 	Holder string
@@ -158,8 +158,8 @@ func (f *Feed) noteTaken(by Follower, sequence uint64, at time.Time) {
 	}
 }
 
-// noteFailed records that a follower has not taken a cut. It may have died, or have dropped its earlier cut for want of room.
-func (f *Feed) noteFailed(by Follower) {
+// doubt records that a follower has refused a cut, or does not answer. It may have died, or have dropped its earlier cut for want of room.
+func (f *Feed) doubt(by Follower) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if by == f.follower {

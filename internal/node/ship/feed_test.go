@@ -2,7 +2,10 @@ package ship
 
 import (
 	"io"
+	"net/http"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -63,5 +66,42 @@ func TestAFollowerThatIsNamedAgainIsToldSoWithItsCuts(t *testing.T) {
 		if _, _ = d.Finish(time.Now(), &o); o.Since != c.since {
 			t.Errorf("cut %d goes to the %s follower as one since %d", o.Cut.Sequence, c.follower, o.Since)
 		}
+	}
+}
+
+// deadHost answers no request.
+type deadHost struct{}
+
+func (deadHost) RoundTrip(req *http.Request) (*http.Response, error) {
+	<-req.Context().Done()
+	return nil, req.Context().Err()
+}
+
+// smallPacks is a source whose packs have one byte.
+type smallPacks struct{ brokenSource }
+
+func (smallPacks) OpenSpooled(string) (io.ReadCloser, int64, error) {
+	return io.NopCloser(strings.NewReader("p")), 1, nil
+}
+
+func TestAFollowersCutStopsCountingLongBeforeACallToItsDeadHostFails(t *testing.T) {
+	for _, packs := range [][]string{nil, {"a pack"}} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &http.Client{Transport: deadHost{}}
+			f, to := NewFeed("a", smallPacks{}), (&Sender{Calls: client, Bulk: client}).Follower("elsewhere", "a")
+			f.SetFollower(to)
+			f.noteTaken(to, 20, time.Now())
+			d := f.Begin(t.Context(), nil)
+			for _, key := range packs {
+				d.Add(key)
+			}
+			go func() { _, _ = d.Finish(time.Now(), &snapshot.Offer{}) }()
+			for _, counts := range []bool{true, false} {
+				time.Sleep(heldFor * 2 / 3)
+				if at := f.Progress().At; at.IsZero() == counts {
+					t.Errorf("after %d packs the cut should count: %t, and is dated %v", len(packs), counts, at)
+				}
+			}
+		})
 	}
 }
