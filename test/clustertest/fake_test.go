@@ -171,7 +171,9 @@ type fakeInstance struct {
 	server       *portServer
 	ctx          context.Context
 	end          context.CancelCauseFunc
-	// departing is set from a Round until a Thaw.
+	// rounds counts the Rounds that have begun.
+	rounds atomic.Int32
+	// departing is set from a Depart until a Thaw.
 	departing atomic.Bool
 	// started is the time of its first Thaw, by which a new leader dates the loss before it.
 	started atomic.Value
@@ -340,12 +342,17 @@ func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupp
 func (in *fakeInstance) Rehearsal() bool { return false }
 
 func (in *fakeInstance) Round(ctx context.Context, _ bool, _ ship.Beside) error {
-	in.departing.Store(true)
+	in.rounds.Add(1)
 	for in.host.stalledRounds.Load() {
 		if err := timers.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (in *fakeInstance) Depart(context.Context) error {
+	in.departing.Store(true)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func TestAFirstKeyFailsNoMoveThatIsUnderWay(t *testing.T) {
 	source, moved := c.nodes["w1"].host, make(chan error, 1)
 	source.stalledRounds.Store(true)
 	go func() { moved <- errOf(c.Move(c.ctx, "a", "w2")) }()
-	c.eventually("the move has begun", func() bool { return source.all()[0].(*fakeInstance).departing.Load() })
+	c.eventually("the move has begun", func() bool { return source.all()[0].(*fakeInstance).rounds.Load() > 0 })
 	c.start("c3")
 	c.eventually("the other actor has keys", func() bool { return c.storedHead(c.inspect("b").Id).Encrypted() })
 	must(c.Checkpoint(c.ctx, "b", ""))(t)

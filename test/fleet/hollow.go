@@ -107,6 +107,8 @@ func (in *hollow) Rehearsal() bool { return false }
 
 func (in *hollow) Round(context.Context, bool, ship.Beside) error { return nil }
 
+func (in *hollow) Depart(context.Context) error { return nil }
+
 func (in *hollow) Fence(context.Context) error { return nil }
 
 func (in *hollow) Exit(context.Context, int) error { return errHollow }

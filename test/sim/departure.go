@@ -23,14 +23,16 @@ func (t *task) onSaver(sv *saver) bool {
 	finish := func(o save.Outcome) { t.finish(life.Result{Head: o.Head, Err: o.Err}) }
 	switch t.Kind {
 	case life.Round:
-		round := func() { t.submit(sv, &save.Job{Purpose: save.Round}, finish) }
-		if !sv.departed && !t.Slowed && sv.in.spool.tip != nil && sv.MaySpool() {
-			round()
-		} else {
-			t.depart(sv, round)
-		}
+		t.submit(sv, &save.Job{Purpose: save.Round}, finish)
 	case life.Cut:
-		t.depart(sv, func() { t.hold(sv) })
+		t.submit(sv, &save.Job{Purpose: save.Flush}, func(o save.Outcome) {
+			if o.Err != nil {
+				finish(o)
+			} else if !t.canceled {
+				sv.departed = true
+				t.hold(sv)
+			}
+		})
 	case life.Fence:
 		t.depart(sv, func() { t.onModel(sv.in) })
 	case life.Commit:

@@ -45,6 +45,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an untried cut is committed", "save/commit.go", " || m.newest.untried", "", amongFaults, "is stored untried"},
 		{"a failed cut is forgotten", "save/cut.go", "Err: o.Err, Again: again", "Again: again", amongFaults, "forgets the changes"},
 		{"routine cuts in a departure", "save/machine.go", "case m.departure.state == departed:", "case false:", amongFaults, "beside its departure"},
+		{"a round departs", "save/departure.go", "		m.hurry(job)\n", "m.departure.state = departed; m.hurry(job)\n", "AHandoverStops", "a death would lose"},
+		{"a last cut departs before it can begin", "save/departure.go", "	m.submitted = job\n", "if m.submitted = job; job.Purpose == Flush { m.departure.state = departed }\n", amongFaults + "|AHandoverStops", "a death would lose|has not been cut"},
 		{"a commit stops cuts", "save/machine.go", "return m.cutBesideCommit()", "return false", ages, "a death would lose"},
 		{"a swap in doubt stops cuts", "save/cut.go", "if patience > 0 {", "if false {", ages, "a death would lose"},
 		{"a commit voids the follower's cut", "../snapshot/heads/provisional.go", " || k.Cut.Epoch == p.Epoch && k.Cut.Sequence < p.Cut.Sequence", "", ages, "a death would lose"},

@@ -40,6 +40,7 @@ func (sv *saver) begin(step *save.Step) {
 			sv.upload(step, in.spool.tip, in.spool.backlog, done)
 			break
 		}
+		sv.unfollowed = !sv.MaySpool()
 		bytes := min(in.spool.newest.bytes+in.spool.backlog, ActorMemory)
 		sv.captured(bytes)
 		sv.upload(step, in.spool.newest, bytes, done)
@@ -69,7 +70,7 @@ func (sv *saver) later(d time.Duration, f func()) {
 
 // failure returns the error that a step ends with because its job has been canceled, or a fault is drawn.
 func (sv *saver) failure(step *save.Step) error {
-	if sv.departed && (step.Lent || step.Kind == save.Capture) && step.Job.Caller != nil && step.Job.Caller.(*task).canceled {
+	if (step.Lent || step.Kind == save.Capture) && step.Job.Caller != nil && step.Job.Caller.(*task).canceled {
 		return context.Canceled
 	} else if s := sv.sim; s.rand.Float64() < s.SaveFailures {
 		return []error{errInjected, &snapshot.LostError{}}[s.rand.IntN(2)]
@@ -99,6 +100,7 @@ func (sv *saver) capture(step *save.Step) (r save.Result) {
 	if sv.departed && step.Job.Caller == nil {
 		s.violate("%s is cut beside its departure", in.id)
 	}
+	sv.cutOwed = s.now
 	if r.Err = sv.failure(step); r.Err != nil {
 		return r
 	} else if !in.live() {
@@ -261,6 +263,7 @@ func (sv *saver) breakDown(err error) {
 
 func (sv *saver) settle(step *save.Step) save.Result {
 	spool := &sv.in.spool
+	sv.unfollowed = false
 	if step.Err == nil {
 		if !spool.newest.kept {
 			sv.sim.violate("%s forgets the changes of a cut that is neither spooled nor committed", sv.in.id)

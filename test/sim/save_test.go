@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/sched"
 )
@@ -202,6 +203,73 @@ func TestNothingButAFollowersOwnFaultAgesItsCut(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// A handover may take minutes, for want of the store or of its target.
+func TestAHandoverStopsNoCutBeforeItsLast(t *testing.T) {
+	move := func(sc *placement.Scheduler) { sc.Move("a0", "") }
+	suspend := func(sc *placement.Scheduler) { sc.Suspend("a0") }
+	const long = 40 * time.Second
+	outageAt := func(kind life.StepKind) func(*Sim) {
+		return func(s *Sim) {
+			s.Fails = func(_ *Worker, step *life.Step) bool {
+				if step.Kind == kind {
+					s.Fails, s.StoreDownUntil = nil, s.now+long
+				}
+				return false
+			}
+		}
+	}
+	// outageInACommit leaves a commit waiting for the store just as the last cut is due.
+	outageInACommit := func(s *Sim) {
+		s.CutTime = 100 * time.Millisecond
+		s.OnSave = func(w *Worker, id string, step *save.Step) {
+			if step.Kind == save.Book && step.Job != nil && step.Job.Purpose == save.Round {
+				s.OnSave, s.StoreDownUntil = nil, s.now+long
+				w.Request(id, nil)
+			}
+		}
+	}
+	for _, actor := range savers {
+		for name, story := range map[string]struct {
+			handover func(*placement.Scheduler)
+			trouble  func(*Sim)
+		}{
+			"a move to a slow target":            {move, func(s *Sim) { s.WarmTime = long }},
+			"a move in an outage":                {move, outageAt(life.Round)},
+			"a suspension in an outage":          {suspend, outageAt(life.Round)},
+			"a suspension behind a stuck commit": {suspend, outageInACommit},
+		} {
+			t.Run(actor.name+": "+name, func(t *testing.T) {
+				s := savedCluster(1, actor.rates, 4, 1, actor.pace)
+				s.Run(20 * time.Second)
+				in := s.instances["a0"][0]
+				story.trouble(s)
+				s.Do(story.handover)
+				for end := s.now + long - 5*time.Second; s.now < end; s.Run(50 * time.Millisecond) {
+					if !in.live() || in.saver.ended {
+						t.Fatal("it has been silenced")
+					}
+					least := s.now
+					for _, w := range s.Workers { // A hot actor's follower changes.
+						least = min(least, age(s, w))
+					}
+					if least > 5*time.Second {
+						t.Fatalf("a death would lose %v", least)
+					}
+				}
+				s.Run(time.Minute)
+				if !in.saver.ended { // The outage has failed it.
+					s.Do(story.handover)
+					s.Run(time.Minute)
+				}
+				if !in.saver.ended {
+					t.Error("the handover has not ended")
+				}
+				checkSettled(t, s, 1)
+			})
 		}
 	}
 }

@@ -73,6 +73,10 @@ type saver struct {
 	departed bool
 	last     *lastJob
 	ended    bool
+	// cutOwed is since when the actor could have been cut, and has not been.
+	cutOwed time.Duration
+	// unfollowed says that the cut which is lent had no follower to go to.
+	unfollowed bool
 	// alarm is when the machine is next woken.
 	alarm time.Duration
 }
@@ -100,6 +104,31 @@ func (r *run) open(in *instance, h head) {
 	}
 	r.schedule()
 	sv.pump()
+	sv.cutOwed = s.now
+	sv.checkCuts(s.now)
+}
+
+// mostUncut is how long the promises let an actor go without a cut.
+const mostUncut = 15 * time.Second
+
+// checkCuts sees to it, now and every second, that an actor which can be heard is being cut. Only a fault of its own worker,
+// or the lack of a follower that keeps up, is an excuse: the store, a move and a suspension are none.
+func (sv *saver) checkCuts(due time.Duration) {
+	s := sv.sim
+	if sv.ended {
+		return
+	}
+	faulty := s.now > due || s.now < sv.DiskHungUntil || s.SaveFailures > 0
+	followed := sv.MaySpool() && !sv.unfollowed && !sv.actor.Lags(sv.time())
+	if faulty || !followed || !sv.in.live() {
+		sv.cutOwed = s.now
+	}
+	if s.now-sv.cutOwed > mostUncut {
+		s.violate("%s can be heard, and has not been cut for %v", sv.in.id, s.now-sv.cutOwed)
+		sv.cutOwed = s.now
+	}
+	next := s.now + time.Second
+	s.after(&sv.process, time.Second, func() { sv.checkCuts(next) })
 }
 
 // end stops a saver, which may be nil. What it has sent may still arrive.

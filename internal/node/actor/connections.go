@@ -13,7 +13,7 @@ import (
 )
 
 // Carry has the [Instance.Cut] that follows keep the actor's connections to the outside.
-// Call it after a Round, and then with nil before the Thaw.
+// Call it after Depart, and then with nil before the Thaw.
 func (in *parts) Carry(c *sockets.Carry) { in.tree.Carry(c) }
 
 // Relay has all cuts note where the relayed connections stand. Call it before Open.

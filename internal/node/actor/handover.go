@@ -18,11 +18,10 @@ const heldUpload = time.Minute
 // ErrCommitted, as the cause of its context's end, tells [Instance.Commit] that another has made its swap.
 var ErrCommitted = errors.New("another has committed the last cut")
 
-// A departure is a handover or an exit under way. It has the instance's machine to itself, so no other cut is taken.
+// A departure is a last cut, a fence or an exit under way. It has the instance's machine to itself, so no other cut is taken.
 type departure struct {
-	// unslow is set once the actor has been slowed, and last once it has been stopped.
-	unslow func() error
-	last   *lastCut
+	// last is set once a cut has stopped the actor.
+	last *lastCut
 }
 
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
@@ -83,79 +82,64 @@ func (s *submission) await(ctx context.Context) error {
 	return s.outcome.Err
 }
 
-// depart begins a departure once the checkpoint under way is over, unless one has begun.
-func (in *Instance) depart(ctx context.Context) error {
-	if in.departure != nil {
-		return nil
-	}
-	began := make(chan struct{})
-	in.tell(func(m *save.Machine) { m.Depart(func() { close(began) }) })
-	if chans.Await(ctx, began) != nil {
-		in.tell((*save.Machine).Return)
-		return context.Cause(ctx)
-	}
-	in.departure = &departure{}
-	return nil
-}
-
-// endDeparture abandons the last cut unless that was committed, calls then, and lets other cuts begin.
-func (in *Instance) endDeparture(then func() error) (err error) {
+// endHandover abandons the last cut unless that was committed, and ends the slowing. If a departure has begun, it then calls resume,
+// and lets other cuts begin.
+func (in *Instance) endHandover(resume func() error) (err error) {
 	d := in.departure
-	if d == nil {
-		return nil
-	}
-	if d.last != nil {
+	if d != nil && d.last != nil {
 		in.tell((*save.Machine).CallOff)
 		<-d.last.done
 		d.last.endCommit(nil)
 	}
-	if d.unslow != nil {
-		err = d.unslow()
+	if in.unslow != nil {
+		err = in.unslow()
+		in.unslow = nil
 	}
-	err = errors.Join(err, then())
+	if d == nil {
+		return err
+	}
+	err = errors.Join(err, resume())
 	in.tell((*save.Machine).Return)
 	in.departure = nil
 	return err
 }
 
-// flush returns once no cut or commit is under way. Precondition: a departure has begun.
+// flush returns once no cut or commit is under way, and the machine has departed. Precondition: in.departure is set.
 func (in *Instance) flush(ctx context.Context) error {
 	return in.submit(ctx, &save.Job{Purpose: save.Flush}).await(ctx)
 }
 
-// Round commits a checkpoint for a handover, outside the byte budget. After the first that is slowed, or finds the store
-// up to date, no other cut is taken until Thaw.
+// Round commits a checkpoint for a handover, outside the byte budget. The actor's other cuts go on.
+// After one that is slowed, the actor stays slow until Thaw.
 func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) error {
-	if err := in.round(ctx, slowed, beside); beside == nil || !errors.Is(err, errNoCopyRoom) {
-		return err
-	}
-	return nil // The last cut then has it all, and the target tries that.
-}
-
-func (in *Instance) round(ctx context.Context, slowed bool, beside ship.Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	if _, ahead := in.writer.Load().Backlog(); ahead && in.departure == nil && !slowed && in.maySpool() { // The follower's cuts go on meanwhile.
-		return in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: in.ctx, target: beside}}).await(ctx)
+	if slowed && in.unslow == nil {
+		in.unslow = in.tree.Slow()
 	}
-	if err := in.depart(ctx); err != nil {
-		return err
+	err := in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
+	if beside != nil && errors.Is(err, errNoCopyRoom) {
+		return nil // The last cut then has it all, and the target tries that.
 	}
-	if d := in.departure; slowed && d.unslow == nil {
-		d.unslow = in.tree.Slow()
-	}
-	return in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
+	return err
+}
+
+// Depart returns once [Instance.Cut] can begin at once. The actor's other cuts go on until then, and from then on none is taken until Thaw.
+func (in *Instance) Depart(ctx context.Context) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
+	defer cancel()
+	in.departure = &departure{}
+	return in.flush(ctx)
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
 // make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
-// the outcome, the actor may stay stopped until Thaw.
+// the outcome, the actor may stay stopped until Thaw. Precondition: Depart has just worked.
 func (in *Instance) Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	if err := in.depart(ctx); err != nil {
-		return heads.Kept{}, err
-	}
 	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
 	c, held := &lastCut{quiet: quiet}, make(chan heads.Kept, 1)
@@ -177,13 +161,19 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside ship.Beside) (
 func (in *Instance) Fence(ctx context.Context) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	if err := in.depart(ctx); err != nil {
-		return err
+	if in.departure != nil && in.departure.last != nil {
+		if err := in.admit(""); err != nil {
+			return err
+		}
+		return in.tree.CheckHeld()
 	}
-	if err := in.admit(""); err != nil || in.departure.last == nil {
-		return err
+	in.departure = &departure{}
+	began := make(chan struct{})
+	in.tell(func(m *save.Machine) { m.Depart(func() { close(began) }) })
+	if chans.Await(ctx, began) != nil {
+		return context.Cause(ctx)
 	}
-	return in.tree.CheckHeld()
+	return in.admit("")
 }
 
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.

@@ -123,8 +123,13 @@ func (m *Machine) endCommit(o Outcome) {
 		if IsLost(o.Err) { // Only a new cut can have those pages, and none reaches the follower before its commit.
 			m.again = cmp.Or(job, &Job{Purpose: Routine})
 			m.again.lendsOnly = true
-		} else if job != nil {
+			return
+		}
+		if job != nil {
 			job.tell(o)
+		}
+		if o.Err != nil {
+			m.refuseLastCut(o.Err)
 		}
 	}
 }

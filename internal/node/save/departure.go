@@ -13,7 +13,7 @@ const (
 	departed
 )
 
-// A departure has the cut lane to itself.
+// A departure has the cut lane to itself. It is only for an actor that is about to be stopped: by its last cut, or by a fence.
 type departure struct {
 	state departureState
 	began func()
@@ -36,7 +36,8 @@ func (m *Machine) Return() {
 	m.dropSubmitted(ErrCalledOff)
 }
 
-// Submit takes a Round, a Last or a Flush. Only a Round may come before a departure, and further cuts then reach the follower meanwhile.
+// Submit takes a Round before a departure, a Last in one, or a Flush at any time.
+// Before a departure, further cuts reach the follower while the job waits for the store.
 func (m *Machine) Submit(job *Job) {
 	m.dropSubmitted(ErrCalledOff)
 	m.submitted = job
@@ -44,10 +45,20 @@ func (m *Machine) Submit(job *Job) {
 
 func (m *Machine) takeSubmitted() {
 	job := m.submitted
-	if m.submitted = nil; job.Purpose == Flush {
-		job.tell(Outcome{})
-	} else {
+	m.submitted = nil
+	if job.Purpose != Flush {
 		m.hurry(job)
+		return
+	}
+	m.departure.state = departed
+	job.tell(Outcome{})
+}
+
+// refuseLastCut fails a Flush that would begin a departure, after the commit that it waited for has failed.
+// The last cut would stop the actor for a store that takes nothing.
+func (m *Machine) refuseLastCut(cause error) {
+	if job := m.submitted; job != nil && job.Purpose == Flush && m.departure.state == staying {
+		m.dropSubmitted(cause)
 	}
 }
 

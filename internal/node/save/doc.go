@@ -20,5 +20,6 @@
 //   - While cuts can be spooled, the store holds up no further one for longer than [Patience], except with a new worker's first cut.
 //   - Only the commit of a cut that was captured after a request answers that request.
 //   - A cut whose restore could not be tried is committed only if the host is about to be lost.
-//   - From the start of a departure until its end, only the departure's jobs are taken.
+//   - From the start of a departure until its end, only the departure's jobs are taken. The departure for a last cut begins only
+//     when that cut can, so no handover stops the cuts of an actor that runs.
 package save

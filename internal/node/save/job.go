@@ -19,11 +19,12 @@ const (
 	Routine
 	// Requested is a checkpoint that answers requests.
 	Requested
-	// Round is a checkpoint of a handover, after which the actor runs on.
+	// Round is a checkpoint of a handover, after which the actor runs on. It is a Requested one that needs no grant.
 	Round
 	// Last is the checkpoint that ends a departure. The actor stays stopped, and the commit waits for [Machine.HandOver].
 	Last
-	// Flush takes no cut. It ends once no commit is under way, so that an exit can commit the actor's files.
+	// Flush takes no cut. Once no commit is under way it begins a departure, unless one has begun, and ends.
+	// A Last cut, or the commit of an exit's files, then waits for nothing.
 	Flush
 )
 

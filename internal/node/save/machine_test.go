@@ -230,6 +230,32 @@ func TestADepartureCanGiveUpOnAnUpload(t *testing.T) {
 	}
 }
 
+func TestADepartureForALastCutBeginsOnlyWhenThatCutCan(t *testing.T) {
+	for _, failure := range []error{nil, errFailed} {
+		r := newRig(t)
+		r.beginCommit()
+		var outcomes []Outcome
+		r.Submit(&Job{Purpose: Flush, Then: func(o Outcome) { outcomes = append(outcomes, o) }})
+		r.spoolOne()
+		if len(outcomes) > 0 {
+			t.Fatal("it has departed beside a commit")
+		}
+		if failure != nil {
+			r.results[Upload] = []Result{{Err: failure}}
+			r.finish(Upload)
+			r.spoolOne()
+		} else {
+			r.finish(Upload)
+			r.expect("swap book")
+			r.Granted(sched.Job{Provisional: true})
+			r.expect("")
+		}
+		if len(outcomes) != 1 || !errors.Is(outcomes[0].Err, failure) {
+			t.Errorf("the outcomes are %v, want %v", outcomes, failure)
+		}
+	}
+}
+
 func TestAGrantThatAMoveHasOvertakenIsNotTaken(t *testing.T) {
 	r := newRig(t)
 	r.spoolOne()

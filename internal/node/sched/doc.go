@@ -96,6 +96,8 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     burst, or is filling its state, may borrow for it. With over 3 GiB a commit is due within 5 s on any store. It stores the
 //     spool's large packs that are 85% live as they are, and copies the live pages of the others, while further cuts go to the
 //     follower.
+//   - What happens during a move? Its rounds are commits, beside which cuts go to the follower as ever. For 3 s after each, a
+//     followed actor's routine commit gives way to the next.
 //   - What about a program or library of the host that is new to the instance? It is stored in the background. If that takes
 //     over 0.2 s, the follower is sent the file with the cut, and whoever commits that cut stores it first. If the store may
 //     lack the room for both, the follower keeps the cut before. Such a file never takes the room which that cut needs.

@@ -43,6 +43,8 @@ type stream struct {
 	// declined says that the newest cut cannot be committed. After a commit's failure, none begins before recommit.
 	declined bool
 	recommit backoff
+	// hurriedAt is when the last commit for a move or a suspension has ended.
+	hurriedAt time.Time
 	// commit is nil unless a provisional cut is being committed.
 	commit *commit
 }
@@ -54,6 +56,8 @@ type commit struct {
 	// free says that it is for a move, or the first, and so outside the budget. Otherwise it has paid so much.
 	free bool
 	paid float64
+	// hurried says that it is for a move.
+	hurried bool
 	// size is the bytes that it is expected to store.
 	size uint64
 }
@@ -108,6 +112,9 @@ func (p *Plan) Committed(now time.Time, a *Actor, o Outcome) {
 		// A large one says as much of the store as its bytes allow.
 		a.noteStoring(now.Sub(c.began) / time.Duration(1+o.Stored/small))
 		p.noteCommit(a, c.cut)
+	}
+	if o.Committed && c.hurried {
+		a.hurriedAt = now
 	}
 	a.commit, a.declined = nil, !o.Committed && !o.Failed
 	a.lag(o)
@@ -180,6 +187,8 @@ func (a *Actor) commitAge(now time.Time, r Rates) time.Duration {
 // commitDue returns when the actor's next routine commit may begin.
 func (a *Actor) commitDue(now time.Time, r Rates) time.Time {
 	due := later(a.committed.Add(a.commitAge(now, r)), a.recommit.until)
+	// A move's next commit is about to follow. It would wait for this one, whose packs the target would lack in the blackout.
+	due = later(due, a.hurriedAt.Add(followerAim))
 	if a.ahead && a.Sooner && !a.first && !a.bursting.IsZero() && !a.Lags(now) && a.lacked <= mostBacklog {
 		return later(due, a.bursting.Add(burstPatience))
 	}

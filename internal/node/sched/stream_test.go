@@ -293,6 +293,27 @@ func TestACommitThatWasDeclinedWaitsForTheNextCut(t *testing.T) {
 	}
 }
 
+func TestARoutineCommitGivesWayToAMovesNextRoundButNotForEver(t *testing.T) {
+	now := time.Unix(1000, 0)
+	p := NewPlan(now, Config{Bandwidth: 1e9, Processors: 1, Policy: EqualShares})
+	a := p.Join(now, Terms{Interval: time.Minute, Sooner: true, Followed: true})
+	granted := func(after time.Duration, kind Kind) bool {
+		jobs, _ := p.Step(now.Add(after), Uplink{})
+		return slices.ContainsFunc(jobs, func(job Job) bool { return job.Kind == kind })
+	}
+	p.Delivering(now, a) // No further cut is granted.
+	p.Hurry(now, a)
+	p.Captured(now, a, 0)
+	p.End(now, a, Outcome{Provisional: true, Committing: true, Ahead: true})
+	p.Committed(now, a, Outcome{Committed: true, Ahead: true})
+	if granted(0, Commit) {
+		t.Fatal("a routine commit comes between two rounds")
+	}
+	if !granted(followerAim, Commit) {
+		t.Error("a move that stalls holds up routine commits")
+	}
+}
+
 func cloudWorld() *world {
 	w := newWorld(1, reference(budgetRate))
 	w.plan.rates, w.latency = Rates{Commit: 30 * time.Second, HotCommit: 2 * time.Minute}, 40*time.Millisecond

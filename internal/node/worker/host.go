@@ -85,6 +85,7 @@ type Steps interface {
 	Hear(head heads.Head, connect func()) error
 	Open(ctx context.Context, head heads.Head) error
 	Round(ctx context.Context, slowed bool, beside ship.Beside) error
+	Depart(ctx context.Context) error
 	Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error)
 	Fence(ctx context.Context) error
 	Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error)
