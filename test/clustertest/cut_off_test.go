@@ -136,6 +136,24 @@ func TestARestartWaitsForAMoveWhoseSwapIsHeldUp(t *testing.T) {
 	equal(t, c.inspect("w1-0").LastLoss, nil)
 }
 
+func TestCallsReachAnActorThroughoutTheRoundsOfItsMove(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	source, moved := c.nodes["w1"].host, make(chan error, 1)
+	source.stalledRounds.Store(true)
+	defer source.stalledRounds.Store(false)
+	go func() { moved <- errOf(c.Move(c.ctx, "a", "w2")) }()
+	c.eventually("the move has begun", func() bool { return c.inspect("a").State == "moving" })
+	must(c.StartCommand(c.ctx, &v1.StartCommandRequest{Name: "a", Args: []string{"cat"}}))(t)
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	must(c.Checkpoint(c.ctx, "a", "labelled"))(t)
+	equal(t, c.inspect("a").Node, "w1")
+	source.stalledRounds.Store(false)
+	check(t, <-moved)
+}
+
 func TestCommandsReachAnActorWhoseMoveWaitsForTheStore(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2)

@@ -128,16 +128,17 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 	if err != nil {
 		return nil, err
 	}
-	v, err = rs.t.Watch(ctx, v.ID, func(v placement.View) (bool, error) {
-		if runsUntilSaved(v) {
-			return true, nil
-		}
+	wait := rs.t.Await
+	if req.Msg.Attached || req.Msg.Pending && !req.Msg.Impatient { // A reader's stream outlasts a slow start.
+		wait = rs.t.Watch
+	}
+	v, err = wait(ctx, v.ID, func(v placement.View) (bool, error) {
 		if req.Msg.Pending {
-			done, err := Settled(v)
+			done, err := Callable(v)
 			return done || waitsToRun(v), err
 		}
 		if req.Msg.Attached && v.Paused {
-			return Settled(v)
+			return Callable(v)
 		}
 		return rs.t.wakeLocked(v)
 	})
@@ -148,7 +149,7 @@ func (rs Routes) Locate(ctx context.Context, req *connect.Request[v1.LocateReque
 	if req.Msg.Gateway {
 		res.Gateway = rs.t.Members.Gateway().Peer
 	}
-	if v.State != placement.StateRunning && !runsUntilSaved(v) {
+	if !Serves(v) {
 		if res.Rest = string(v.State); waitsToRun(v) {
 			res.Rest = string(placement.StatePending)
 		}
@@ -185,11 +186,6 @@ func (rs Routes) reader(ctx context.Context, v placement.View) (address string, 
 // waitsToRun reports whether no start of an actor is under way that is worth waiting for.
 func waitsToRun(v placement.View) bool {
 	return v.State == placement.StatePending || v.State == placement.StateStarting && v.Unrestorable
-}
-
-// runsUntilSaved reports whether an actor's move cannot get to its last cut for want of the store. Calls do not wait for such a move.
-func runsUntilSaved(v placement.View) bool {
-	return v.State == placement.StateMoving && v.StoreAway && !v.Stuck
 }
 
 // AgeOf returns for how long an actor has existed, or nil if only a wall clock could tell.

@@ -24,10 +24,10 @@ func (t *Term) wakesOnUse(v placement.View) bool {
 	return v.Phase == placement.Suspended && v.Spec.IdleAfter > 0 && !t.Expired(v.Spec) && (v.Rest() != spec.Kept || v.Spec.Lifetime == 0)
 }
 
-// wakeLocked is the step of a watch that resumes an actor that is asleep, and ends once the actor has settled.
+// wakeLocked is the step of a watch that resumes an actor that is asleep, and ends once the actor is [Callable].
 func (t *Term) wakeLocked(v placement.View) (bool, error) {
 	if !t.wakesOnUse(v) {
-		return Settled(v)
+		return Callable(v)
 	}
 	if !v.Busy {
 		Tx{State{t, time.Since(t.start)}}.Note(v.ID, feed.Wake, feed.Itself)
@@ -36,9 +36,9 @@ func (t *Term) wakeLocked(v placement.View) (bool, error) {
 	return false, nil
 }
 
-// AwaitAwake resumes an actor that is asleep, and returns once it has settled.
+// AwaitAwake resumes an actor that is asleep, and returns once it is [Callable].
 func (t *Term) AwaitAwake(ctx context.Context, id string) (placement.View, error) {
-	return t.Watch(ctx, id, t.wakeLocked)
+	return t.Await(ctx, id, t.wakeLocked)
 }
 
 // Doze implements the API. The worker asks again for as long as the actor stays idle.

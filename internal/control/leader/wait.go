@@ -104,7 +104,18 @@ func (t *Term) Lookup(ctx context.Context, name string) (v placement.View, err e
 // Watch calls step, with the lock held, now and at each change of an actor,
 // until it returns true or an error. An actor that
 // is gone is shown as removed. If the actor is held up for long, watch fails with the reason.
-func (t *Term) Watch(ctx context.Context, id string, step func(placement.View) (bool, error)) (v placement.View, err error) {
+// It is for a call that awaits its own work, which may take any time for as long as nothing holds it up, a move included.
+func (t *Term) Watch(ctx context.Context, id string, step func(placement.View) (bool, error)) (placement.View, error) {
+	return t.watch(ctx, id, step, func(v placement.View) bool { return v.State == placement.StateMoving })
+}
+
+// Await is Watch for a call that waits for work which is not its own. It fails after that long whatever the reason.
+func (t *Term) Await(ctx context.Context, id string, step func(placement.View) (bool, error)) (placement.View, error) {
+	return t.watch(ctx, id, step, func(placement.View) bool { return true })
+}
+
+// watch does the work of both. Bystander says whether the call now waits for work which is not its own.
+func (t *Term) watch(ctx context.Context, id string, step func(placement.View) (bool, error), bystander func(placement.View) bool) (v placement.View, err error) {
 	for since := time.Now(); ; {
 		var done bool
 		var changed chan struct{}
@@ -121,8 +132,12 @@ func (t *Term) Watch(ctx context.Context, id string, step func(placement.View) (
 		if changed == nil {
 			return v, err
 		}
-		if v.Reason != "" && time.Since(since) > patience {
+		switch {
+		case time.Since(since) <= patience:
+		case v.Reason != "":
 			return v, rpc.Errorf(connect.CodeDeadlineExceeded, "%s is %s, and Stet keeps trying: %s", v.Spec.Name, v.State, v.Reason)
+		case bystander(v):
+			return v, rpc.Errorf(connect.CodeDeadlineExceeded, "%s is %s, and an earlier operation on it is not over: try again", v.Spec.Name, v.State)
 		}
 		select {
 		case <-changed:
@@ -147,6 +162,17 @@ func Settled(v placement.View) (bool, error) {
 	return false, nil
 }
 
+// Serves reports whether an actor's worker takes calls for it. The source of a move does until the last cut, and then sends callers back.
+func Serves(v placement.View) bool {
+	return v.State == placement.StateRunning || v.State == placement.StateMoving && !v.Stuck
+}
+
+// Callable is [Settled] for a call that the source of a move can answer.
+func Callable(v placement.View) (bool, error) {
+	done, err := Settled(v)
+	return done || Serves(v), err
+}
+
 // Fulfilled is [Settled] for a call that has asked for the actor to run. A halt only puts that off.
 func Fulfilled(v placement.View) (bool, error) {
 	done, err := Settled(v)
@@ -157,10 +183,12 @@ func Fulfilled(v placement.View) (bool, error) {
 // A nil request from begin has nothing to wait for.
 func (t *Term) Request(ctx context.Context, id string, begin func(Tx, placement.View) (*placement.Request, error)) error {
 	var r *placement.Request
-	_, err := t.Watch(ctx, id, func(v placement.View) (done bool, err error) {
+	var behindMove bool // A move that was under way when the request began still is.
+	_, err := t.watch(ctx, id, func(v placement.View) (done bool, err error) {
 		if _, err := Settled(v); err != nil {
 			return false, err
 		}
+		behindMove = (behindMove || r == nil) && v.State == placement.StateMoving
 		if r == nil && !v.Busy {
 			r, err = begin(Tx{State{t, time.Since(t.start)}}, v)
 			return r == nil, err
@@ -171,7 +199,7 @@ func (t *Term) Request(ctx context.Context, id string, begin func(Tx, placement.
 			}
 		}
 		return done, err
-	})
+	}, func(placement.View) bool { return r == nil || behindMove })
 	t.do(func(time.Duration) { r.Withdraw(); t.notifyLocked(id) })
 	return err
 }

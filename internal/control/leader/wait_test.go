@@ -13,7 +13,42 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/version"
+	"github.com/stet-run/stet/internal/control/index"
+	"github.com/stet-run/stet/internal/control/placement"
 )
+
+func TestACallThatWaitsForOtherWorkEndsWithAMessageThoughNothingHoldsThatUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		open := make(chan struct{})
+		close(open)
+		starting := placement.Record{ID: "id", Phase: placement.Running, Spec: spec.Actor{Name: "a"}}
+		leader := &Term{
+			ctx: t.Context(), start: time.Now(), warm: open, usable: open, indexed: open, timer: time.NewTimer(0), indexVersion: version.Current,
+			sched: placement.New(0, placement.Config{Index: placement.Index{Actors: []placement.Record{starting}}}), changes: map[string]chan struct{}{},
+			epochs: epochLog{}, inFlight: map[uint64]context.CancelFunc{},
+		}
+		leader.notes = newNoter(leader, &index.Contents{})
+		for name, call := range map[string]func(context.Context) error{
+			"a call for its worker": func(ctx context.Context) error {
+				_, err := leader.Routes().Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: "id"}))
+				return err
+			},
+			"a checkpoint": func(ctx context.Context) error {
+				_, err := leader.AwaitAwake(ctx, "id")
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+			err := call(ctx)
+			cancel()
+			if connect.CodeOf(err) != connect.CodeDeadlineExceeded || !strings.Contains(err.Error(), "a is starting, and an earlier operation") {
+				t.Errorf("%s ends with %v", name, err)
+			}
+		}
+	})
+}
 
 // Clients repeat a call without end if each attempt lasts and gets unavailable.
 func TestAUsersCallDoesNotWaitForTheIndexWithoutEnd(t *testing.T) {

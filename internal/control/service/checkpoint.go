@@ -117,7 +117,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 		if label != "" { // Only a running actor can commit a name.
 			v, err = svc.term.AwaitAwake(ctx, id)
 		} else {
-			v, err = svc.term.Watch(ctx, id, leader.Settled)
+			v, err = svc.term.Await(ctx, id, leader.Callable)
 		}
 		if err != nil {
 			return nil, err
@@ -133,7 +133,7 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 			}
 			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(ctx, h))
 		}
-		if v.State != placement.StateRunning {
+		if !leader.Serves(v) {
 			return nil, request.AtRest(v.Spec.Name, v.State)
 		}
 		// A label must not be taken from a whole state for one that lacks the caller's work.

@@ -221,8 +221,8 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h hea
 // unless its last instance was lost with work that came after that.
 func (svc createService) present(ctx context.Context, id string, since baseline) (uint64, error) {
 	if v, _ := svc.term.Actor(id); v.Failures > 0 && v.Address == "" {
-		_, err := svc.term.Watch(ctx, id, func(v placement.View) (bool, error) {
-			done, err := leader.Settled(v)
+		_, err := svc.term.Await(ctx, id, func(v placement.View) (bool, error) {
+			done, err := leader.Callable(v)
 			return done || v.State == placement.StatePending, err
 		})
 		if err != nil {

@@ -55,9 +55,9 @@ func admitGrowth(s leader.State, limit quota.Amounts, name string, growth int64)
 	return overQuota(limit.Check(quota.Amounts{Memory: use.Memory + growth}))
 }
 
-// settledOrWaiting is [leader.Settled], and also takes an actor that runs nowhere and fails to start: it may be waiting for other limits.
+// settledOrWaiting is [leader.Callable], and also takes an actor that runs nowhere and fails to start: it may be waiting for other limits.
 func settledOrWaiting(v placement.View) (bool, error) {
-	done, err := leader.Settled(v)
+	done, err := leader.Callable(v)
 	return done || v.State == placement.StatePending && v.Holder == "" && v.Failures > 1 && !v.Unread, err
 }
 
@@ -84,8 +84,8 @@ const resizeTimeout = 10 * time.Second
 func (svc updateService) resize(ctx context.Context, id string) (outgrown bool, _ error) {
 	var retries request.Retrier
 	for {
-		v, err := svc.term.Watch(ctx, id, settledOrWaiting)
-		if err != nil || v.State != placement.StateRunning {
+		v, err := svc.term.Await(ctx, id, settledOrWaiting)
+		if err != nil || !leader.Serves(v) {
 			return false, err
 		}
 		call, cancel := context.WithCancel(ctx)

@@ -92,7 +92,7 @@ func (svc updateService) prepareResize(ctx context.Context, u *update) error {
 	if wanted := u.req.MemoryBytes; err != nil || wanted < spec.MinMemory || wanted >= v.Spec.Memory {
 		return err
 	}
-	if v, err = svc.term.Watch(ctx, u.id, settledOrWaiting); err != nil || v.State != placement.StateRunning {
+	if v, err = svc.term.Await(ctx, u.id, settledOrWaiting); err != nil || !leader.Serves(v) {
 		return err
 	}
 	if err = svc.saveNow(ctx, u.id); connect.CodeOf(err) == connect.CodeAborted { // It has gone back to what its head says.
