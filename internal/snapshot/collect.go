@@ -78,8 +78,7 @@ func (w *Writer) supersedeLocked(u *Upload) {
 		default:
 		}
 	}
-	// A commit from the spool takes up none, and empties such packs by itself.
-	if w.compaction == u.compaction || u.spooled != nil && w.compaction != nil && w.compaction.moved != nil {
+	if w.compaction == u.compaction {
 		w.compaction = nil
 	}
 	for key, forCut := range w.ledger.issued {

@@ -47,7 +47,7 @@ type compaction struct {
 // Wasteful reports whether Compact has anything to do.
 func (w *Writer) Wasteful() bool {
 	w.mu.Lock()
-	base, free := w.base, w.compaction == nil && w.tip == nil
+	base, free := w.base, w.compaction == nil
 	w.mu.Unlock()
 	return free && len(w.victims(base)) > 0
 }
@@ -101,6 +101,28 @@ func (c *compaction) layer(x format.Index) format.Index {
 		still[name] = c.moved[name].Within(s.Ranges().Subtract(s.Differences(c.from[name])))
 	}
 	return still
+}
+
+// copiesOf returns where u has the pages of x, which its provisional cut had in the packs that its compaction has emptied.
+// A later cut may have borrowed them for another space, in which they have the same offsets.
+func (u *Upload) copiesOf(x format.Index) format.Index {
+	was, copies := u.spooled.index.In(u.compaction.victims), format.Index{}
+	for name, s := range x {
+		left := s.Ranges()
+		take := func(from string) {
+			same := left.Subtract(s.Differences(was[from]))
+			copies[name] = copies[name].Under(u.next.index[from].Within(same))
+			left = left.Subtract(same)
+		}
+		take(name)
+		for lender := range was {
+			if len(left) == 0 {
+				break
+			}
+			take(lender)
+		}
+	}
+	return copies
 }
 
 // live returns the bytes that g's pages, layers and state's base take of each pack.

@@ -10,7 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
 
-func TestACommitThatEmptiesStoredPacksReadsThemInFewRequests(t *testing.T) {
+func TestTheCompactionOfASpoolingActorReadsItsPacksInFewRequests(t *testing.T) {
 	const frames = 64
 	p := newPair(t)
 	p.write("m", 0, frames*format.FramePages, 3)
@@ -32,6 +32,7 @@ func TestACommitThatEmptiesStoredPacksReadsThemInFewRequests(t *testing.T) {
 		must(t, err)
 		_, err = p.Commit(bg, u, CommitOptions{})
 		must(t, err)
+		p.compact()
 	}
 	if n := reads.Load(); n == 0 || n > frames/4 {
 		t.Errorf("it made %d requests for %d frames", n, frames)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func sizeOfDir(t *testing.T, dir string) (size int64) {
 // Cuts go on while an earlier one is being stored, and borrow pages that this moves.
 func TestProvisionalCutsBesideCommitsLoansAndPatches(t *testing.T) {
 	const size = 512
+	compactions := 0
 	for seed := range uint64(4) {
 		p := newPair(t)
 		random, names := rand.New(rand.NewPCG(seed, 1)), []string{"m", "n"}
@@ -104,6 +106,10 @@ func TestProvisionalCutsBesideCommitsLoansAndPatches(t *testing.T) {
 			must(t, errors.Join(p.shed(bg, nil), p.Sweep(bg)))
 			headHolds(t, p.all, "a", taken)
 			store = nil
+			if u.compaction != nil && p.tip != nil {
+				compactions++
+			}
+			p.compact()
 		}
 		for cut := range uint64(80) {
 			for i, name := range names {
@@ -140,6 +146,40 @@ func TestProvisionalCutsBesideCommitsLoansAndPatches(t *testing.T) {
 		if loss := h.Losses[len(h.Losses)-1]; !h.Abandoned || loss.Generation != h.Generation || !loss.CutAt.Equal(p.clock) {
 			t.Errorf("generation %d was adopted, and the head tells of %+v", h.Generation, loss)
 		}
+	}
+	if compactions < 3 {
+		t.Errorf("only %d compactions were taken up beside later cuts", compactions)
+	}
+}
+
+func TestTheCommitOfAProvisionalCutFetchesNothing(t *testing.T) {
+	p, random := newPair(t), rand.New(rand.NewPCG(1, 2))
+	compactions := 0
+	for cut := range uint64(60) {
+		for range 20 {
+			p.write("m", random.Uint64N(512), 4, cut+3)
+		}
+		p.spoolCut()
+		p.store.SetFault(func(op blobtest.Op, apply func() error) error {
+			if (op.Verb == "get" || op.Verb == "read") && strings.HasPrefix(op.Key, format.DataPrefix("a")) {
+				t.Errorf("the commit of cut %d fetches %s", cut, op.Key)
+			}
+			return apply()
+		})
+		u, err := p.TakeSpooled(Taking{})(bg)
+		must(t, err)
+		_, err = p.Commit(bg, u, CommitOptions{})
+		must(t, err)
+		p.store.SetFault(nil)
+		if u.compaction != nil {
+			compactions++
+		}
+		p.spoolCut()
+		p.compact()
+	}
+	headHolds(t, p.all, "a", p.now)
+	if compactions == 0 {
+		t.Error("an actor whose cuts are all spooled is never compacted")
 	}
 }
 

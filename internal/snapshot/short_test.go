@@ -29,6 +29,7 @@ func wastefulPair(t *testing.T) *pair {
 func TestAnActorThatSpoolsIsCompactedWhileTheStoreIsShortOfRoom(t *testing.T) {
 	p := wastefulPair(t)
 	p.spoolCut()
+	p.compact()
 	p.commitToFollower()
 	var held uint64
 	for _, pack := range p.base.manifest.Packs {
@@ -40,6 +41,16 @@ func TestAnActorThatSpoolsIsCompactedWhileTheStoreIsShortOfRoom(t *testing.T) {
 	headHolds(t, p.all, "a", p.now)
 }
 
+// compact does what a worker does after a commit, and returns the bytes that it has stored.
+func (p *pair) compact() (stored uint64) {
+	if p.Wasteful() {
+		var err error
+		stored, err = p.Compact(bg)
+		must(p.t, err)
+	}
+	return stored
+}
+
 func TestACommitThatHasNoRoomToCompactIsMadeWithout(t *testing.T) {
 	p := wastefulPair(t)
 	p.spoolCut()
@@ -49,14 +60,15 @@ func TestACommitThatHasNoRoomToCompactIsMadeWithout(t *testing.T) {
 		}
 		return apply()
 	})
-	if _, err := p.TakeSpooled(Taking{})(bg); !errors.Is(err, blob.ErrFull) {
+	if _, err := p.Compact(bg); !errors.Is(err, blob.ErrFull) {
 		t.Fatalf("a full store gives %v", err)
 	}
 	p.store.SetFault(nil)
 	bare := p.commitToFollower()
 	p.spoolCut()
-	if next := p.commitToFollower(); bare > 64<<10 || next < 256<<10 {
-		t.Errorf("after a refusal its commits store %d and %d bytes", bare, next)
+	if next := p.compact(); bare > 64<<10 || next < 256<<10 {
+		t.Errorf("after a refusal its commit stores %d bytes, and its compaction %d", bare, next)
 	}
+	p.commitToFollower()
 	headHolds(t, p.all, "a", p.now)
 }

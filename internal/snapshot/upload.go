@@ -165,8 +165,6 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		if g = rest; from == nil {
 			base = rest
 		}
-	} else if !how.hasty && !w.cramped.Load() { // It is the only compaction that an actor gets whose cuts are spooled.
-		maps.Copy(emptied, w.victims(base))
 	}
 	var moved relocation
 	u, err := w.store(ctx, base, number, g.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
@@ -176,9 +174,8 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 				return nil, err
 			}
 		}
-		if d = g.draft(change); how.fresh {
-			d.takeUp(w.readyCompaction())
-		}
+		d = g.draft(change)
+		d.takeUp(w.readyCompaction())
 		if how.hasty {
 			dead = w.deadPercent(p)
 		}
@@ -190,7 +187,6 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		moved, err = d.empty(p, emptied, dead)
 		return d, err
 	})
-	w.cramped.Store(errors.Is(err, blob.ErrFull) || errors.Is(err, ErrMargin))
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,6 @@ type Writer struct {
 	collectNow chan struct{}
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool
-	// cramped says that the store has had no room for the last upload, so that the next empties no stored pack.
-	cramped atomic.Bool
 
 	// Only Upload and Spool use the prints.
 	prints map[string]*prints

@@ -3,6 +3,8 @@ package save
 import (
 	"cmp"
 	"time"
+
+	"github.com/stet-run/stet/internal/node/sched"
 )
 
 // A CommitState is how far the commit under way has come.
@@ -108,6 +110,13 @@ func (m *Machine) book() {
 	})
 }
 
+// compactAfter asks for a compaction if a commit has left one due. It runs beside both lanes, and a later commit takes it up.
+func (m *Machine) compactAfter(o Outcome) {
+	if o.Generation > 0 && m.Instance.Wasteful() {
+		m.Scheduler().Want(sched.Compact)
+	}
+}
+
 // endCommit frees the lane. The cut lane ends the job of a cut that is lent.
 func (m *Machine) endCommit(o Outcome) {
 	step := m.commit.step
@@ -120,6 +129,7 @@ func (m *Machine) endCommit(o Outcome) {
 	default:
 		m.Scheduler().Followed(m.Instance.MaySpool())
 		m.Scheduler().Committed(m.describe(o))
+		m.compactAfter(o)
 		if IsLost(o.Err) { // Only a new cut can have those pages, and none reaches the follower before its commit.
 			m.again = cmp.Or(job, &Job{Purpose: Routine})
 			m.again.lendsOnly = true

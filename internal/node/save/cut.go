@@ -1,10 +1,6 @@
 package save
 
-import (
-	"time"
-
-	"github.com/stet-run/stet/internal/node/sched"
-)
+import "time"
 
 // A CutState is how far the job in the cut lane has come.
 type CutState int
@@ -175,9 +171,7 @@ func (m *Machine) finish(o Outcome) {
 	report.Committing = o.commits
 	m.Scheduler().Followed(m.Instance.MaySpool())
 	m.end(report)
-	if o.Generation > 0 && m.Instance.Wasteful() {
-		m.Scheduler().Want(sched.Compact)
-	}
+	m.compactAfter(o)
 	if !o.commits {
 		job.tell(o)
 	} else if m.commit.state == None {

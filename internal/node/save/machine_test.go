@@ -256,6 +256,17 @@ func TestADepartureForALastCutBeginsOnlyWhenThatCutCan(t *testing.T) {
 	}
 }
 
+func TestACommitFromTheSpoolAsksForACompaction(t *testing.T) {
+	r := newRig(t)
+	r.wasteful = true
+	r.beginCommit()
+	r.finish(Upload)
+	r.expect("swap book")
+	if !slices.Contains(r.told, "want") {
+		t.Errorf("the scheduler has heard only %v", r.told)
+	}
+}
+
 func TestAGrantThatAMoveHasOvertakenIsNotTaken(t *testing.T) {
 	r := newRig(t)
 	r.spoolOne()

@@ -24,9 +24,9 @@ type rig struct {
 	// spooled counts the cuts in the spool, taken those that the last upload took, and stored those that are committed.
 	spooled, taken, stored int
 	// size is that of each cut, and slow has swaps wait for [rig.finish].
-	size             uint64
-	slow             bool
-	noSpool, hurried bool
+	size                       uint64
+	slow                       bool
+	noSpool, hurried, wasteful bool
 	// told has the scheduler's calls that begin or end something.
 	told []string
 }
@@ -114,7 +114,7 @@ func (r rigInstance) Hurried() bool                   { return r.hurried }
 func (rigInstance) Charged() int64                    { return 0 }
 func (rigInstance) Used() time.Duration               { return 0 }
 func (rigInstance) Deserted() bool                    { return true }
-func (rigInstance) Wasteful() bool                    { return false }
+func (r rigInstance) Wasteful() bool                  { return r.wasteful }
 func (rigInstance) CheckLabel(string) error           { return nil }
 func (rigInstance) SpoolEvicted()                     {}
 
@@ -128,4 +128,4 @@ func (r rigScheduler) Hurry()                  { r.tell("hurry") }
 func (r rigScheduler) End(sched.Outcome)       { r.tell("end") }
 func (r rigScheduler) Committed(sched.Outcome) { r.tell("committed") }
 func (rigScheduler) Followed(bool)             {}
-func (rigScheduler) Want(sched.Kind)           {}
+func (r rigScheduler) Want(sched.Kind)         { r.tell("want") }
