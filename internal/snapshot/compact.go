@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/packstore"
 )
 
 const (
@@ -80,7 +81,13 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	from := base.index.In(c.victims)
 	p, err := w.withPacker(blob.Patient(ctx), false, func(p *packer) (err error) {
 		p.beside = w.Beside
-		moved, err = p.move(from)
+		source := p.repo.Packs
+		if !w.carries() { // A cloud's store bills each request.
+			var done func()
+			source, done = source.Prefetch(p.ctx, from)
+			defer done()
+		}
+		moved, err = p.move(source, from)
 		return err
 	})
 	w.mu.Lock()
@@ -227,15 +234,15 @@ func (g *baseline) victims(short bool) map[string]bool {
 	return victims
 }
 
-// move stores the pages of x again, large spaces in packs of their own, and returns where they now are.
-func (p *packer) move(x format.Index) (format.Index, error) {
+// move reads the pages of x from source and stores them again, large spaces in packs of their own, and returns where they now are.
+func (p *packer) move(source *packstore.Store, x format.Index) (format.Index, error) {
 	for name, s := range x {
 		p.flushOver(2 * smallPack)
 		// The pages may be far larger than what they compress to, so move a bounded number at once.
 		for len(s) > 0 {
 			n := s.Prefix(moveBatch)
 			pages := &pageMap{pages: map[uint64][]byte{}}
-			if err := p.repo.Packs.LoadStored(page.WithWidth(p.ctx, moveWidth), s[:n], pages.put); err != nil {
+			if err := source.LoadStored(page.WithWidth(p.ctx, moveWidth), s[:n], pages.put); err != nil {
 				return nil, err
 			}
 			var work errgroup.Group
