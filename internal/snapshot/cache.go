@@ -32,6 +32,8 @@ type Cache struct {
 	ring     *keyring.Ring
 	// told is the base of the last offer that has been followed, or that a head has overtaken.
 	told format.Ref
+	// stored is the last upload of Store, until TakeStored.
+	stored *Upload
 }
 
 // NewCache returns an empty cache for an actor, in a directory that exists. Cuts bounds the packs of its provisional cuts.

@@ -217,7 +217,7 @@ func (w *Writer) rejoin(ctx context.Context) error {
 	return nil
 }
 
-// tagged returns cur, or the head in the store if cur is from a headCopy, on which no swap can be conditional.
+// tagged returns cur, or the head in the store if cur is from a headCopy or [Repo.NewWriterOn], on which no swap can be conditional.
 func (w *Writer) tagged(ctx context.Context, cur heads.Tagged) (heads.Tagged, error) {
 	if cur.ETag != "" {
 		return cur, nil

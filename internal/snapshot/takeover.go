@@ -49,7 +49,23 @@ func (s *Cache) Store(ctx context.Context, claimed heads.Head, p heads.Provision
 		return p, Stats{}, err
 	}
 	p.Manifest = u.ref
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stored = u
 	return p, u.Stats, nil
+}
+
+// TakeStored returns, once, the index of the generation at manifest if [Cache.Store] has made that, and otherwise nil.
+// It is for [Repo.NewWriterOn]. Any goroutine may call it.
+func (s *Cache) TakeStored(manifest format.Ref) *packstore.Generation {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := s.stored
+	s.stored = nil
+	if u == nil || u.ref != manifest {
+		return nil
+	}
+	return &packstore.Generation{Manifest: u.next.manifest, Layers: u.next.layers, Index: u.next.index}
 }
 
 // soundBase returns the newest generation of h, and those of its packs that the store has lost. One that cannot be opened counts as empty.

@@ -98,17 +98,35 @@ func (r *Repo) newWriter(ctx context.Context, h heads.Head, from func(heads.Head
 	if !cur.HeldBy(h.Owner, h.Epoch) {
 		return nil, nil, heads.ErrFenced
 	}
-	if !cur.Keys.Admits(h.Ring) {
-		return nil, nil, fmt.Errorf("save %s: %w", cur.Spec.Name, keyring.ErrNoKey)
-	}
-	if h.Ring != nil {
-		r = r.on(r.Packs.WithRing(h.Ring))
+	if r, err = r.unlockedFor(cur.Head, h.Ring); err != nil {
+		return nil, nil, err
 	}
 	g, err := r.Packs.Open(ctx, from(cur.Head))
 	if err != nil {
 		return nil, nil, err
 	}
 	return r.writerOn(cur, h.Ring, &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}), g, nil
+}
+
+// NewWriterOn is NewWriter without the store, for a head that the caller has just been given, and its newest generation g.
+// The first commit reads the head, and finds out whether that has moved on.
+func (r *Repo) NewWriterOn(h heads.Head, g *packstore.Generation) (*Writer, error) {
+	r, err := r.unlockedFor(h, h.Ring)
+	if err != nil {
+		return nil, err
+	}
+	return r.writerOn(heads.Tagged{Head: h}, h.Ring, &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}), nil
+}
+
+// unlockedFor returns the repo that saves the actor of h with ring, which may be nil.
+func (r *Repo) unlockedFor(h heads.Head, ring *keyring.Ring) (*Repo, error) {
+	if !h.Keys.Admits(ring) {
+		return nil, fmt.Errorf("save %s: %w", h.Spec.Name, keyring.ErrNoKey)
+	}
+	if ring == nil {
+		return r, nil
+	}
+	return r.on(r.Packs.WithRing(ring)), nil
 }
 
 func (r *Repo) writerOn(cur heads.Tagged, ring *keyring.Ring, base *baseline) *Writer {

@@ -34,12 +34,15 @@ const (
 	holdHeads
 	// refusePacks fails uploads.
 	refusePacks
+	// holdAfterSwap keeps all calls about heads and packs waiting, once one swap of a head has passed.
+	holdAfterSwap
 )
 
 // A storeGate stands between one worker and the store.
 type storeGate struct {
 	passage atomic.Int32
 	claimed atomic.Bool
+	swapped atomic.Bool
 	store   http.Handler
 }
 
@@ -83,6 +86,13 @@ func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ofHead := strings.Contains(r.URL.Path, "/heads/")
 	for {
 		switch p := passage(g.passage.Load()); {
+		case p == holdAfterSwap && (uploads || ofHead) && g.swapped.Load():
+		case p == holdAfterSwap:
+			if ofHead && r.Method == http.MethodPut {
+				g.swapped.Store(true)
+			}
+			g.store.ServeHTTP(w, r)
+			return
 		case p == holdHeads && uploads:
 			g.claimed.Store(true)
 		case p == refusePacks && uploads:

@@ -22,6 +22,8 @@ type instance struct {
 	// unheard says that it runs, but is not yet thawed as far as anyone can tell. number is then the generation that it believes to have begun from.
 	unheard bool
 	number  uint64
+	// thawedBy is the worker's process that has first let it run.
+	thawedBy *run
 	// cut is set while it is stopped for a handover.
 	cut *lastCut
 	// saving says that a routine checkpoint has found the store away, and waits for it.
@@ -89,6 +91,9 @@ func (in *instance) thaw(lease string) {
 		s.Freezes++
 	}
 	first, epoch := !in.thawed, life.Epoch{ID: in.id, Epoch: in.epoch}
+	if first {
+		in.thawedBy = w.run
+	}
 	in.thawed, in.lease, in.reprieve, in.warmed = true, lease, 0, false
 	in.release()
 	s.checkThaw(in)

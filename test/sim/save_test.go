@@ -274,6 +274,26 @@ func TestAHandoverStopsNoCutBeforeItsLast(t *testing.T) {
 	}
 }
 
+func TestAnOutageJustAfterAStartStopsNoCut(t *testing.T) {
+	s := savedCluster(1, ownStore, 4, 1, alwaysTypical)
+	s.Run(20 * time.Second)
+	s.Fails = func(_ *Worker, step *life.Step) bool {
+		if step.Kind == life.Thaw {
+			s.Fails, s.StoreDownUntil = nil, s.now+time.Minute
+		}
+		return false
+	}
+	s.Do(func(sc *placement.Scheduler) { sc.Move("a0", "") })
+	s.Run(30 * time.Second)
+	in := s.instances["a0"][0]
+	if !in.live() || in.epoch == 1 || in.follower == nil {
+		t.Fatalf("it does not run with a follower in a new epoch: %+v", in)
+	}
+	if age := age(s, in.follower); age > 5*time.Second {
+		t.Errorf("a death would lose %v", age)
+	}
+}
+
 // commitsIn runs for a time, and returns how many generations a0 has made, and the greatest age of its last.
 func commitsIn(s *Sim, d time.Duration) (commits uint64, oldest time.Duration) {
 	first := s.heads["a0"].generation

@@ -84,15 +84,16 @@ type saver struct {
 func (r *run) time() time.Time { return time.Time{}.Add(time.Hour + r.clock()) }
 
 // open begins to save an instance whose head is h.
-func (r *run) open(in *instance, h head) {
+func (r *run) open(in *instance, h heads.Head) {
 	s := r.sim
-	sv := &saver{run: r, in: in, head: h.stored(in.id)}
+	sv := &saver{run: r, in: in, head: h}
 	sv.machine = save.New(save.Config{Scheduler: func() save.Scheduler { return client{sv} }, Instance: sv})
 	in.saver = sv
 	if in.spool.newest == nil {
 		in.spool.newest, in.spool.keptAt = s.states[in.from], s.now
 	}
-	if s.states[h.manifest] == in.spool.tip || in.spool.tip != nil && s.states[h.manifest].descendsFrom(in.spool.tip) {
+	stored := s.states[h.Latest().Manifest]
+	if stored == in.spool.tip || in.spool.tip != nil && stored.descendsFrom(in.spool.tip) {
 		in.spool.tip, in.spool.backlog = nil, 0
 	} else if in.spool.tip != nil {
 		s.Inherited++

@@ -229,6 +229,10 @@ func (t *task) onModel(in *instance) {
 		in.thaw(t.Head.Owner.Lease)
 		t.fail(nil)
 	case life.Open:
+		if in.thawedBy == t.run {
+			t.ready(in, t.Head)
+			return
+		}
 		t.store.read(t.ID, func(h head, ok bool) {
 			switch {
 			case !ok:
@@ -236,11 +240,7 @@ func (t *task) onModel(in *instance) {
 			case h.Epoch != in.epoch || h.Owner != lease.Owner(t.Head.Owner):
 				t.fail(heads.ErrFenced)
 			default:
-				in.open = true
-				if s.Pace != nil && in.saver == nil && t.instances[t.ID] == in {
-					t.open(in, h)
-				}
-				t.fail(nil)
+				t.ready(in, h.stored(t.ID))
 			}
 		})
 	case life.Round:
@@ -266,6 +266,15 @@ func (t *task) onModel(in *instance) {
 		t.drop(t.ID)
 		t.finish(life.Result{Ahead: in.cutHolder != ""})
 	}
+}
+
+// ready ends an Open, whose writer builds on h.
+func (t *task) ready(in *instance, h heads.Head) {
+	in.open = true
+	if t.sim.Pace != nil && in.saver == nil && t.instances[t.ID] == in {
+		t.open(in, h)
+	}
+	t.fail(nil)
 }
 
 func (t *task) cut(in *instance) {

@@ -21,6 +21,7 @@ const (
 )
 
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
+// Only an instance that a new worker has found asks the store, so no outage leaves one that has just started without cuts.
 // It returns [heads.ErrFenced] if the actor has been taken over, or if the head has lost commits of the instance.
 func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	if in.writer.Load() != nil {
@@ -30,7 +31,7 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	defer cancel()
 	repo := in.warmCopy.OverRepo(in.host.repo)
 	head.Ring = in.record.Ring
-	writer, _, err := repo.NewWriter(ctx, head)
+	writer, err := in.newWriter(ctx, repo, head)
 	in.opening.Lock()
 	defer in.opening.Unlock()
 	if in.writer.Load() != nil { // It has gone on without the store meanwhile.
@@ -53,6 +54,20 @@ func (in *saver) Open(ctx context.Context, head heads.Head) error {
 	}
 	in.saveWith(writer)
 	return nil
+}
+
+// newWriter builds on the generation that the instance has just begun from, or else reads the head's.
+func (in *saver) newWriter(ctx context.Context, repo *snapshot.Repo, head heads.Head) (*snapshot.Writer, error) {
+	base := in.rebuiltFrom
+	in.rebuiltFrom = nil
+	if in.twin != nil { // The store has that cut in other packs.
+		base = in.warmCopy.TakeStored(head.Latest().Manifest)
+	}
+	if base != nil && head.Latest().Manifest == in.record.Manifest {
+		return repo.NewWriterOn(head, base)
+	}
+	writer, _, err := repo.NewWriter(ctx, head)
+	return writer, err
 }
 
 // waitingForStore begins the last error of an instance whose swap gets no answer.

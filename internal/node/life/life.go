@@ -247,7 +247,7 @@ func (l *life) thaw(then func()) { l.letRun(Thaw, then) }
 
 // letRun is thaw by a Thaw or a Hear.
 func (l *life) letRun(kind StepKind, then func()) {
-	ran := l.ran
+	ran, first := l.ran, !l.state.thawed()
 	if l.cause == nil {
 		l.ran = l.plan.Epoch
 	}
@@ -261,10 +261,13 @@ func (l *life) letRun(kind StepKind, then func()) {
 		}
 		l.become(Running)
 		then()
+		if first && l.step == nil { // Not even a change of lease comes first: that needs the store, and the actor runs meanwhile.
+			l.openWriter()
+		}
 	})
 }
 
-// openWriter comes after the thaw, so that the actor does not wait for it.
+// openWriter comes after the thaw, so that the actor does not wait for it. A new instance needs no store for it.
 func (l *life) openWriter() {
 	l.do(Step{Kind: Open, Head: l.head, optional: true}, func(r Result) { l.open = !l.failed(r.Err) })
 }
