@@ -88,10 +88,10 @@ func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		switch p := passage(g.passage.Load()); {
 		case p == holdAfterSwap && (uploads || ofHead) && g.swapped.Load():
 		case p == holdAfterSwap:
+			g.store.ServeHTTP(w, r)
 			if ofHead && r.Method == http.MethodPut {
 				g.swapped.Store(true)
 			}
-			g.store.ServeHTTP(w, r)
 			return
 		case p == holdHeads && uploads:
 			g.claimed.Store(true)
