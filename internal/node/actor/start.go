@@ -85,6 +85,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if plan.Uncommitted {
 		in.twin = saved.AwaitCommit()
 	}
+	in.rebuiltFrom = saved
 	in.record.Files = saved.Manifest.Footprint.Files
 	in.warmCopy.TopUp(ctx, saved)
 	if err := helpers.Await(); err != nil {
