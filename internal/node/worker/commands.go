@@ -51,6 +51,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool, see
 		return nil, nil, errGone
 	}
 	defer r.use()()
+	if r.phase.Load() == cutting { // It would wait for the stopped actor without a limit, and its controller's wait has one.
+		return nil, nil, errGone
+	}
 	if err := cmp.Or(spec.ValidateName(req.Id), spec.ValidateCommand(req.Args, req.Env)); err != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
