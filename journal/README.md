@@ -21,6 +21,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [An instance's life as a state machine](instance-life.md)
 - [Saving as a state machine](save-machine.md)
 - [One save path: the owner's side](one-save-path.md)
+- [Departing only for the last cut](departing-last.md)
 - [Failovers as a type with named states](failover-states.md)
 - [Units tested under a real systemd](packaging.md)
 

@@ -1,0 +1,21 @@
+# Departing only for the last cut
+
+**The problem.** A handover took an instance's machine for itself from its first round on, so [an actor ran unsaved](bugs/a-handover-stopped-the-cuts-of-a-running-actor.md) for as long as the store or the target took. One exception had been patched in, for a first round of an actor that was ahead of the store.
+
+**The rule now.** No move, suspension or start stops the cuts or calls of an actor that can still be heard, before its last cut.
+
+| Option | Result |
+|---|---|
+| Give a departed round patience, and let cuts go on beside it | Not built. It keeps two ways through a round, and leaves the wait for the target without cuts. |
+| Lend every round at any size, as a new worker's first cut is | Not built. That spares a large round the spool, but at 50 MB/s of patience one of 750 MB passes the 15 s. |
+| A round is a requested commit, and the departure waits for both lanes | Chosen. It removes the exception, and the machine decides when it departs. |
+
+**What that needed.**
+
+- The last cut is told which connections to carry, and no other cut may see that. So waiting for the lanes is a call of its own, `Instance.Depart`, between the last round and the cut.
+- A routine commit could now come between two rounds. The next would wait for it, and the target would lack its packs in the blackout. For 3 s after a round, a followed actor's routine commit therefore gives way, and its cuts go to the follower. This was reasoned, and not measured by itself.
+- In the simulator, a suspension waited for a commit that failed in an outage, and then stopped the actor for a last cut that could not be stored either. Such a failure now ends the handover.
+
+**A wrong guess.** We expected the simulator's check to hold for every actor with a follower. A large cut that was lent before the follower was named still has its time for the store, with or without a handover, and the check excuses that.
+
+**Still open: a long blackout on a slow store.** An actor that rewrites all of its memory within a slowed round stands still for that upload. Nothing was built for it. Slowing it until its rounds shrink would stop it just as long, in pieces, and a target that took the follower's cut would be unheard until the same bytes were stored. Only hearing an instance before its commit avoids the wait, and the fence rests on never doing so.
