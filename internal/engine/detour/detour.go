@@ -30,13 +30,13 @@ func Target(branch []byte, from uint64) uint64 {
 	return from + JumpSize + uint64(int32(binary.LittleEndian.Uint32(branch[1:])))
 }
 
-// Find returns the offset of the instruction to replace in a function of the C convention. From there, undo gives
+// Find returns the offset of the instruction to replace in a function of the C convention that has five arguments at most. From there, undo gives
 // back the stack and registers with which the function was called. It reports false for a prologue that it does not know.
 func Find(function []byte) (at int, undo []byte, ok bool) {
-	const rax, rsp, rbp, r10, r11 = 0, 4, 5, 10, 11
-	free := []byte{rax, r10, r11} // The registers that hold nothing, or that undo restores.
-	frame := -1                   // How far the stack has grown since RBP was set to it.
-	aligned := false              // Undo needs RBP.
+	const rax, rsp, rbp, r9, r10, r11 = 0, 4, 5, 9, 10, 11
+	free := []byte{rax, r9, r10, r11} // The registers that hold nothing, or that undo restores.
+	frame := -1                       // How far the stack has grown since RBP was set to it.
+	needsRBP := false                 // Undo reads it.
 	grow := func(size int, code ...byte) {
 		if undo = append(code, undo...); frame >= 0 {
 			frame += size
@@ -56,6 +56,10 @@ func Find(function []byte) (at int, undo []byte, ok bool) {
 			at += size - 1
 		case i.opcode&0xf0 == 0x70 && i.second < 0x80: // A short conditional jump ahead. A call that takes it runs the old code.
 			at += size
+		case i.opcode == 0x89 && i.rex&^4 == 0x48 && i.mode == nearby && i.rm == rbp && int8(i.next) < 0 && frame >= 0: // MOV saves a register in the frame.
+			free, needsRBP = append(free, i.reg), true
+			grow(0, i.rex, 0x8b, i.second, i.next)
+			at += size + 1
 		case i.mode != direct:
 			return 0, nil, false
 		case i.opcode == 0x85 || i.opcode == 0x39: // TEST or CMP
@@ -67,12 +71,12 @@ func Find(function []byte) (at int, undo []byte, ok bool) {
 			at += size + 1
 		case i.opcode == 0x83 && i.rex == 0x48 && i.rm == rsp && i.reg == 4 && frame >= 0 && frame < 0x80: // AND RSP
 			grow(0, 0x48, 0x8d, 0x65, byte(-frame)) // LEA RSP, [RBP-frame]
-			frame, aligned = -1, true
+			frame, needsRBP = -1, true
 			at += size + 1
 		case i.opcode == 0x89 && slices.Contains(free, i.rm): // MOV
-			if i.rm == rbp && i.reg == rsp && i.rex == 0x48 && !aligned {
+			if i.rm == rbp && i.reg == rsp && i.rex == 0x48 && !needsRBP {
 				frame = 0
-			} else if i.rm == rbp && aligned {
+			} else if i.rm == rbp && needsRBP {
 				return 0, nil, false
 			} else if i.rm == rbp {
 				frame = -1
@@ -87,8 +91,8 @@ func Find(function []byte) (at int, undo []byte, ok bool) {
 	return 0, nil, false
 }
 
-// direct is the mode of an operand that is a register.
-const direct = 3
+// direct is the mode of an operand that is a register, and nearby that of one which lies at a byte's offset from one.
+const direct, nearby = 3, 1
 
 // An instruction is the beginning of one, read as if it had a byte of operands.
 type instruction struct {
