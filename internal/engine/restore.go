@@ -147,7 +147,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	if err != nil {
 		return fmt.Errorf("memory: %w", err)
 	}
-	tree, err := task.Build(s.Tasks, s.Descriptors.SecondTables(), init, func(leader *tracee.Process) error {
+	tree, err := task.Build(s.Tasks, s.Descriptors.SecondTables(), init, opener, func(leader *tracee.Process) error {
 		return descriptors.AdoptTerminal(leader, leader.NSPid)
 	}, func(parent *tracee.Process) (bool, error) { return spaces.BeforeFork(ctx, parent) }, descriptors.OpenEnding)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pidns"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/landlock"
 	"github.com/stet-run/stet/internal/engine/nest"
 	"github.com/stet-run/stet/internal/engine/script"
@@ -33,6 +34,8 @@ type Tree struct {
 	init     *tracee.Process
 	ceilings []unix.Rlimit
 	ending   sync.Mutex // Held while a helper lends its clock, as there may be room for only a few.
+	// entered has the threads that are in their working directories already.
+	entered map[pidns.ActorPID]bool
 
 	routes        map[pidns.ActorPID]*route // Nil unless the actor has made namespaces.
 	pidNamespaces map[*tracee.Process]nest.ID
@@ -46,14 +49,14 @@ type Tree struct {
 // It calls founded for each new session before its leader has any child in it, and
 // copying before each [Fork] that copies an address space, which reports whether the child needs any of that.
 // It passes ending the pids of the zombies while they still live.
-func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[pidns.ActorPID]bool) error) (*Tree, error) {
+func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, files *fileref.Opener, founded func(*tracee.Process) error, copying func(*tracee.Process) (bool, error), ending func(pids map[pidns.ActorPID]bool) error) (*Tree, error) {
 	steps, routes, err := state.planRoutes()
 	if err != nil {
 		return nil, err
 	}
 	tree := &Tree{
 		Procs: map[pidns.ActorPID]*tracee.Process{initPid: init}, threads: map[pidns.ActorPID]*tracee.Thread{initPid: init.Threads[0]},
-		state: state, saved: map[pidns.ActorPID]*Process{}, tables: tables, init: init, routes: routes, pidNamespaces: map[*tracee.Process]nest.ID{},
+		state: state, entered: map[pidns.ActorPID]bool{}, saved: map[pidns.ActorPID]*Process{}, tables: tables, init: init, routes: routes, pidNamespaces: map[*tracee.Process]nest.ID{},
 	}
 	for _, p := range state.Processes {
 		tree.saved[p.Pid] = p
@@ -93,7 +96,7 @@ func Build(state *State, tables map[pidns.ActorPID]int, init *tracee.Process, fo
 	for _, p := range state.Processes {
 		zombies[p.Pid] = len(p.Threads) == 0
 	}
-	if err := ending(zombies); err != nil {
+	if err := errors.Join(ending(zombies), tree.enterEnding(files, zombies)); err != nil {
 		return nil, err
 	}
 	for _, p := range state.Processes {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pidns"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -50,6 +51,26 @@ func (tree *Tree) allLive(f func(*Process, *tracee.Process) error) error {
 	return g.Wait()
 }
 
+// enterEnding has threads enter the directories in /proc of processes that are about to become zombies. Some kernels let nobody in afterwards.
+// A sandbox's mounts come too late for that.
+func (tree *Tree) enterEnding(files *fileref.Opener, zombies map[pidns.ActorPID]bool) error {
+	for _, p := range tree.state.Processes {
+		for _, t := range p.Threads {
+			if t.Directories == nil || p.Namespaces != nil {
+				continue
+			}
+			if pid, _ := files.File(t.Directories.Work).Process(); !zombies[pid] {
+				continue
+			}
+			if err := files.Chdir(tree.threads[t.Tid], t.Directories.Work); err != nil {
+				return fmt.Errorf("working directory of pid %d: %w", t.Tid, err)
+			}
+			tree.entered[t.Tid] = true
+		}
+	}
+	return nil
+}
+
 // EnterDirectories gives the threads their working directories and umasks.
 func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 	return tree.allLive(func(saved *Process, _ *tracee.Process) error {
@@ -58,7 +79,11 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 				continue
 			}
 			thread := tree.threads[t.Tid]
-			if err := errors.Join(files.Chdir(thread, t.Directories.Work), thread.Run(inject.NewCall(unix.SYS_UMASK, t.Directories.Umask))); err != nil {
+			var err error
+			if !tree.entered[t.Tid] {
+				err = files.Chdir(thread, t.Directories.Work)
+			}
+			if err := errors.Join(err, thread.Run(inject.NewCall(unix.SYS_UMASK, t.Directories.Umask))); err != nil {
 				return fmt.Errorf("working directory of pid %d: %w", t.Tid, err)
 			}
 		}
