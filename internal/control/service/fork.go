@@ -223,7 +223,7 @@ func (svc createService) present(ctx context.Context, id string, since baseline)
 	if v, _ := svc.term.Actor(id); v.Failures > 0 && v.Address == "" {
 		_, err := svc.term.Await(ctx, id, func(v placement.View) (bool, error) {
 			done, err := leader.Callable(v)
-			return done || v.State == placement.StatePending, err
+			return done || v.State == placement.StatePending && !v.Undecided, err
 		})
 		if err != nil {
 			return 0, err

@@ -104,9 +104,6 @@ type Result struct {
 	Cut  heads.Kept
 	// Provisional is zero unless a Read has found one, or an Upload has stored it.
 	Provisional heads.Provisional
-	// Advancing says, after a Read, that the store is taking the worker's Uploads. OfferAge is then the time since the actor's owner last sent a cut.
-	Advancing bool
-	OfferAge  time.Duration
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool

@@ -185,8 +185,3 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond))
 	return stored, nil
 }
-
-// Advancing reports whether the store is taking the packs of any [Set.StoreCut], and how long ago an actor's owner has last sent a cut.
-func (s *Set) Advancing(id string) (_ bool, offerAge time.Duration) {
-	return s.Wave.TakeoversAdvance(), time.Since(s.intakeOf(id).offeredAt)
-}

@@ -27,20 +27,7 @@ func (l takeoverLink) Enter(ctx context.Context, size int) (time.Duration, func(
 	queue := &l.wave.takeovers // It has one turn, which is to wait for the link itself.
 	queue.await(ctx, l.due)
 	defer queue.update(func() { queue.free++ })
-	grace, leave, err := l.Link.Enter(ctx, size)
-	return grace, func(result blob.Result) {
-		if result == blob.Answered {
-			l.wave.takeoverSent.Store(new(time.Now()))
-		}
-		leave(result)
-	}, err
-}
-
-// TakeoversAdvance reports whether the store has just answered a takeover's upload. Those that are larger wait behind that one.
-func (w *Wave) TakeoversAdvance() bool {
-	const stalledAfter = 5 * time.Second
-	last := w.takeoverSent.Load()
-	return last != nil && time.Since(*last) < stalledAfter
+	return l.Link.Enter(ctx, size)
 }
 
 // storingDelay ranks a takeover's upload behind the memory of all busy actors. Those stand still, while its own runs unheard.

@@ -67,21 +67,6 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 	})
 }
 
-func TestTakeoversAdvanceOnlyWhileTheStoreAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := NewWave()
-		for _, result := range []blob.Result{blob.Overloaded, blob.Answered} {
-			_, leave, _ := w.ForTakeover(blob.Direct, 1).Enter(t.Context(), 1)
-			if leave(result); w.TakeoversAdvance() != (result == blob.Answered) {
-				t.Errorf("after the result %d they advance: %v", result, w.TakeoversAdvance())
-			}
-		}
-		if time.Sleep(time.Minute); w.TakeoversAdvance() {
-			t.Error("they advance a minute after the last answer")
-		}
-	})
-}
-
 func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, order := NewWave(), make(chan string, 2)

@@ -37,9 +37,8 @@ type Wave struct {
 	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
 	turns, decoders turns
 	arrivals        arrivals
-	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames. takeoverSent is when the store last answered one.
+	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames.
 	takeovers, storers turns
-	takeoverSent       atomic.Pointer[time.Time]
 	// onDemand has the places of busy actors that are loaded on demand.
 	onDemand *semaphore.Weighted
 	// failed has the IDs of the actors whose last load on demand failed.
