@@ -175,7 +175,9 @@ func TestTheCommitOfAProvisionalCutFetchesNothing(t *testing.T) {
 			compactions++
 		}
 		p.spoolCut()
-		p.compact()
+		if cut%3 == 0 { // The commits between find packs that are due.
+			p.compact()
+		}
 	}
 	headHolds(t, p.all, "a", p.now)
 	if compactions == 0 {

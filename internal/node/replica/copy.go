@@ -94,9 +94,10 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 	if c.ctx.Err() != nil { // Volumes have needed the copy's room, and the rebuild reads the store.
 		return nil
 	}
-	// The memory of an actor that is ahead of its generation is about to be stored anew.
+	// Before the first round, the memory of an actor that is ahead of its generation is about to be stored anew.
+	// After one, a later cut only shows that this worker is also the follower.
 	c.stocked = err == nil
-	if c.stocked && !c.cache.Provisional().Follows(head) {
+	if c.stocked && (endsRound || !c.cache.Provisional().Follows(head)) {
 		c.memory.update(ctx, saved, head.Spec.Memory)
 	}
 	if !endsRound && err == nil && saved.Manifest.Footprint.MostlySwapped() {
