@@ -17,8 +17,10 @@
 
 The time keeps a secret that a leader of version 7 has set, or one that died between its two writes.
 
-**Left.** If the controllers' disks are lost or taken back together with the store's, nothing knows of the removal.
+**A wrong first fix.** It replaced the index's list at every read of a vault. A tester put one backup back and then a later one, and the secrets that only the later one had were deleted. And a tenant's first call after the upgrade, if that was a removal, was not noted. Now a hash goes only if the vault itself says that a call removed or replaced it.
+
+**Left.** A leader of version 7 notes no removal. If the controllers' disks are lost or taken back together with the store's, nothing knows of the removal.
 
 **Cost.** One more entry in the write to etcd that a change already waited for.
 
-**Tests.** `TestARecoveryBringsNoRemovedOrReplacedSecretBack` and `TestASecretThatIsNewerThanTheIndexStands`.
+**Tests.** `TestARecoveryBringsNoRemovedOrReplacedSecretBack`, `TestASecretThatIsNewerThanTheIndexStands`, `TestALaterBackupKeepsTheSecretsThatAnEarlierOneLacked` and `TestARemovalCountsWhateverTheIndexHadMissed`.

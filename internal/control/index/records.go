@@ -61,7 +61,7 @@ type Member struct {
 	Version uint32 `json:"version,omitempty"`
 }
 
-// Secrets says which of a tenant's secrets stood at their last change. It shows neither names nor values.
+// Secrets says which of a tenant's secrets have been neither removed nor replaced. It shows neither names nor values.
 type Secrets struct {
 	// Until is the latest time at which any secret that it has had was set.
 	Until time.Time `json:"until"`

@@ -137,3 +137,49 @@ func TestASecretThatIsNewerThanTheIndexStands(t *testing.T) {
 		t.Errorf("%q are dropped", dropped)
 	}
 }
+
+// changed returns what a call makes of a vault, which stays as it is.
+func changed(t *testing.T, was vault, standing index.Secrets, f func(*vault) error) vault {
+	t.Helper()
+	now := vault{Secrets: slices.Clone(was.Secrets), Gone: slices.Clone(was.Gone)}
+	if err := f(&now); err != nil {
+		t.Fatal(err)
+	}
+	now.noteGone(was.editions(), standing)
+	return now
+}
+
+func setting(name string, standing index.Secrets) func(*vault) error {
+	return func(v *vault) error {
+		return v.set(&v1.SetSecretRequest{Secret: name, Value: value, FirstRuleBinds: true}, timeAfter(standing))
+	}
+}
+
+func TestALaterBackupKeepsTheSecretsThatAnEarlierOneLacked(t *testing.T) {
+	var standing index.Secrets
+	monday := changed(t, vault{}, standing, setting("early", standing))
+	standing = monday.standing(standing)
+	tuesday := changed(t, monday, standing, setting("late", standing))
+	standing = tuesday.standing(standing)
+	for _, putBack := range []vault{monday, {}} {
+		standing = putBack.standing(standing)
+	}
+	if dropped := tuesday.dropRevived(standing); len(dropped) > 0 {
+		t.Errorf("%q are dropped", dropped)
+	}
+}
+
+// The index has not heard of the secret, as after an upgrade. And the leader that removes it dies before it can note that.
+func TestARemovalCountsWhateverTheIndexHadMissed(t *testing.T) {
+	var standing index.Secrets
+	backup := changed(t, vault{}, standing, setting("leaked", standing))
+	now := changed(t, backup, standing, func(v *vault) error { return v.remove("leaked") })
+	now = changed(t, now, standing, setting("other", standing))
+	standing = now.standing(standing)
+	if dropped := backup.dropRevived(standing); !slices.Equal(dropped, []string{"leaked"}) {
+		t.Errorf("%q are dropped", dropped)
+	}
+	if now = changed(t, now, standing, setting("third", standing)); len(now.Gone) > 0 {
+		t.Errorf("the vault still lists %v", now.Gone)
+	}
+}

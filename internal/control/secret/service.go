@@ -102,9 +102,11 @@ func (s *Service) edit(ctx context.Context, tenant string, f func(*vault) error)
 		if len(revived) > 0 {
 			slog.Warn("the store has brought back secrets that were removed or replaced: they are unset", "tenant", tenant, "secrets", revived)
 		}
+		before := now.editions()
 		if err := f(&now.vault); err != nil && (len(revived) == 0 || !errors.Is(err, templates.ErrUnchanged)) {
 			return err
 		}
+		now.noteGone(before, standing)
 		if r.Value, err = json.Marshal(now.vault); len(r.Value) > maxVault && len(now.Secrets) >= count {
 			return rpc.Errorf(connect.CodeResourceExhausted, "a tenant's secrets can take %d MiB: remove some", maxVault>>20)
 		}

@@ -2,6 +2,7 @@ package secret
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,26 +14,66 @@ import (
 // A recovery of the store can bring an earlier vault back. So the index says which secrets stand, and a vault loses any
 // that were removed or replaced since it was written. See journal/bugs/a-recovery-brought-removed-secrets-back.md.
 
-func (s *secret) stamp() uint64 { return xxhash.Sum64String(fmt.Sprint(s.ID, " ", s.Version)) }
+// An edition is one value of one secret.
+type edition struct {
+	// Stamp is as in [index.Secrets].
+	Stamp   uint64    `json:"stamp"`
+	Updated time.Time `json:"updated"`
+}
 
-// standing returns what the index should have of the vault, in place of was.
-func (v *vault) standing(was index.Secrets) index.Secrets {
-	now := index.Secrets{Until: was.Until}
+func (s *secret) edition() edition {
+	return edition{Stamp: xxhash.Sum64String(fmt.Sprint(s.ID, " ", s.Version)), Updated: s.Updated.Round(0)}
+}
+
+// standsIn reports whether the index knows of no removal or replacement. An edition that is newer than the index's record stands:
+// its leader has died before it could note that, or had version 7.
+func (e edition) standsIn(standing index.Secrets) bool {
+	_, listed := slices.BinarySearch(standing.Stamps, e.Stamp)
+	return listed || e.Updated.After(standing.Until)
+}
+
+func (v *vault) editions() map[uint64]edition {
+	all := map[uint64]edition{}
 	for _, s := range v.Secrets {
-		now.Stamps = append(now.Stamps, s.stamp())
-		if s.Updated.After(now.Until) {
-			now.Until = s.Updated.Round(0)
+		e := s.edition()
+		all[e.Stamp] = e
+	}
+	return all
+}
+
+// noteGone sets Gone after a change, from the editions that the vault had before it.
+func (v *vault) noteGone(before map[uint64]edition, standing index.Secrets) {
+	now := v.editions()
+	for stamp, e := range before {
+		if _, kept := now[stamp]; !kept {
+			v.Gone = append(v.Gone, e)
 		}
 	}
+	v.Gone = slices.DeleteFunc(v.Gone, func(e edition) bool { return !e.standsIn(standing) })
+}
+
+// standing returns what the index should have of the vault, in place of was. A secret that the vault merely lacks stands,
+// since a later backup may yet be put back.
+func (v *vault) standing(was index.Secrets) index.Secrets {
+	now := index.Secrets{Until: was.Until, Stamps: slices.Clone(was.Stamps)}
+	for _, e := range slices.AppendSeq(slices.Clone(v.Gone), maps.Values(v.editions())) {
+		now.Stamps = append(now.Stamps, e.Stamp)
+		if e.Updated.After(now.Until) {
+			now.Until = e.Updated
+		}
+	}
+	for _, e := range v.Gone {
+		now.Stamps = slices.DeleteFunc(now.Stamps, func(stamp uint64) bool { return stamp == e.Stamp })
+	}
 	slices.Sort(now.Stamps)
+	now.Stamps = slices.Compact(now.Stamps)
 	return now
 }
 
-// dropRevived removes the secrets that no longer stand, and returns their names. One that is newer than the index's record stays:
-// its leader has died before it could note that, or had version 7.
+// dropRevived removes the secrets that no longer stand, and returns their names.
 func (v *vault) dropRevived(standing index.Secrets) (names []string) {
 	v.Secrets = slices.DeleteFunc(v.Secrets, func(s secret) bool {
-		if _, stands := slices.BinarySearch(standing.Stamps, s.stamp()); stands || s.Updated.After(standing.Until) {
+		if s.edition().standsIn(standing) {
 			return false
 		}
 		names = append(names, s.Name)

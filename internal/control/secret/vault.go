@@ -42,6 +42,8 @@ type vault struct {
 	Key         []byte `json:"key,omitempty"`
 	// Requests has the IDs of the last changes.
 	Requests []string `json:"requests,omitempty"`
+	// Gone has what the last changes removed or replaced, until the index knows of that.
+	Gone []edition `json:"gone,omitempty"`
 }
 
 type secret struct {
