@@ -12,4 +12,6 @@
 
 **Rejected.** A tag alone, as a server of static files gives its notice one. Comparing the tag with the MD5, as it is something else under SSE-KMS. Refusing `text/html` for writes, as some services name that type for an empty answer.
 
-**Tests.** `TestNoAnswerOfAProxyPassesForTheStores` and `TestAPutNeedsItsTag`. The package's other mock servers now send tags.
+**A wrong first fix** refused every read of type `text/html`. SeaweedFS gives that type to a key that ends in `.html`, so a template of such a name could be neither read nor removed. And Go names the type of a shard's range by its first bytes. A page now counts as one only if it is no range, and has no `x-amz-request-id`.
+
+**Tests.** `TestNoAnswerOfAProxyPassesForTheStores`, `TestAServiceMayCallAnObjectAPage` and `TestAPutNeedsItsTag`. The package's other mock servers now send tags.

@@ -29,7 +29,9 @@ func checkAnswer(method string, resp *http.Response) error {
 	case class != success:
 		return nil
 	case method == http.MethodGet:
-		if strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") {
+		// SeaweedFS gives an object the type of its key's extension, and a store node gives a shard's range that of its first bytes.
+		own := resp.Header.Get("X-Amz-Request-Id") != "" || resp.StatusCode == http.StatusPartialContent
+		if !own && strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") {
 			return fmt.Errorf("a web page: %w", errForeign)
 		}
 	case resp.ContentLength != 0:

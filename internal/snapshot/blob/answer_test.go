@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -61,5 +62,28 @@ func TestAPutNeedsItsTag(t *testing.T) {
 	s := bucketOn(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Del("ETag") })
 	if _, err := s.Put(t.Context(), "key", []byte("data"), blob.Condition{}); err == nil || !strings.Contains(err.Error(), "ETag") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAServiceMayCallAnObjectAPage(t *testing.T) {
+	s := bucketOn(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Content-Type", "text/html")
+		w.Header().Set("X-Amz-Request-Id", "1")
+		fmt.Fprint(w, "data")
+	})
+	if got, _, err := s.Get(t.Context(), "report.html"); err != nil || string(got) != "data" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestARangeMayBeginLikeAPage(t *testing.T) {
+	const page = "<html>A user's file</html>"
+	s := bucketOn(t, func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
+	})
+	got := make([]byte, len(page))
+	if err := s.ReadAt(t.Context(), "key", got, 0); err != nil || string(got) != page {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
