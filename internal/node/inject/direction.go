@@ -50,6 +50,8 @@ type direction struct {
 	from, to side
 	// exhausted says that from has ended between two records.
 	exhausted bool
+	// body, unless nil, sees what is passed.
+	body *lookalike
 }
 
 func newDirection(from, to side) *direction {
@@ -93,6 +95,9 @@ func (d *direction) pass(n int64) error {
 			return err
 		}
 		p, _ := d.in.Peek(int(min(n, int64(d.in.Buffered())))) // They are in the buffer.
+		if d.body != nil {
+			d.body.see(p)
+		}
 		if _, err := d.out.Write(p); err != nil {
 			return err
 		}

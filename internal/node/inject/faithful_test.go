@@ -149,7 +149,7 @@ func http1Dialogue(r *rig, seed uint64, injected bool) (record []string) {
 		for range 1 + random.IntN(3) { // They are pipelined.
 			method := pick(random, "GET", "HEAD", "POST", "PURGE")
 			headers, rest := body(random)
-			text, n := request(method, headers, rest)
+			text, n := request(method, headers, strings.ReplaceAll(rest, "HTTP/", "HTTX/")) // A lookalike would end the connection.
 			status := pick(random, "200 OK", "200 Fine by me", "304 Not Modified", "500")
 			if headers, rest = body(random); method == "HEAD" || status[:3] == "304" {
 				rest = ""
@@ -379,5 +379,39 @@ func TestAServerOfAnotherProtocolCannotQuoteTheSecret(t *testing.T) {
 	check(t, err)
 	if got := actor.ending(); got != endings[2] {
 		t.Errorf("the actor gets %s", got)
+	}
+}
+
+func TestNoSecretFollowsABodyThatLooksLikeARequest(t *testing.T) {
+	const body = "POST /note HTTP/1.1\r\nContent-Length: 300\r\n\r\n"
+	actor, server := newRig(t).connect(true)
+	_, err := fmt.Fprintf(actor, "GET / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%sGET / HTTP/1.1\r\nHost: api.example\r\n\r\n", len(body), body)
+	check(t, err)
+	in := bufio.NewReader(server)
+	for range 2 { // The head, and what passes for one.
+		_, err = readFields(in, recordSize)
+		check(t, err)
+	}
+	_, err = io.WriteString(server, "HTTP/1.1 204\r\nConnection: keep-alive\r\n\r\n")
+	check(t, errors.Join(err, actor.CloseWrite()))
+	if rest, _ := io.ReadAll(in); len(rest) > 0 {
+		t.Fatalf("the server then reads %q", rest)
+	}
+	if got, err := io.ReadAll(actor); !strings.HasPrefix(string(got), "HTTP/1.1 204\r\nConnection: close\r\n\r\nHTTP/1.1 421") {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestALookalikeIsFoundInPiecesOfAnySize(t *testing.T) {
+	for body, want := range map[string]bool{"POST / HTTP/1.1\n": true, "HTTP/\n": true, "\n{\"a\": \"HTTP/1.1\\n\"}": false, "HTTP123456789/\n": false} {
+		for size := 1; size <= len(body); size++ {
+			var l lookalike
+			for piece := range slices.Chunk([]byte(body), size) {
+				l.see(piece)
+			}
+			if l.found.Load() != want {
+				t.Errorf("%q in pieces of %d: found is %t", body, size, !want)
+			}
+		}
 	}
 }

@@ -50,6 +50,7 @@ type http1Proxy struct {
 type exchange struct {
 	method   string
 	upgrades bool
+	body     lookalike
 	// answered is closed once the last reply to it has been passed on. Switched then says whether that was 101.
 	answered chan struct{}
 	switched bool
@@ -79,6 +80,8 @@ func (p *http1Proxy) requests(ctx context.Context) error {
 			return err
 		} else if refused != nil {
 			return p.answer(last, head.method, refused)
+		} else if last != nil && last.body.found.Load() {
+			return p.answer(last, head.method, refuse(http.StatusMisdirectedRequest, "the last request's body looks like a request: use a new connection"))
 		}
 		last = &exchange{method: head.method, upgrades: len(head.fields.values("Upgrade")) > 0, answered: make(chan struct{})}
 		if err := p.send(last, head); err != nil {
@@ -196,6 +199,8 @@ func (p *http1Proxy) send(e *exchange, head requestHead) error {
 	if err := writeHead(p.up.out, head.line, head.fields); err != nil {
 		return err
 	}
+	p.up.body = &e.body
+	defer func() { p.up.body = nil }()
 	return p.up.passBody(head.length)
 }
 
@@ -280,6 +285,10 @@ func (p *http1Proxy) passReplyHeads(e *exchange) (length int64, _ error) {
 		length, valid := replyLength(e.method, status, head)
 		if !valid || e.switched && !e.upgrades {
 			return 0, errNotAReply
+		}
+		if status >= http.StatusOK && e.body.found.Load() {
+			head = slices.DeleteFunc(head, func(f field) bool { return strings.EqualFold(f.name(), "Connection") })
+			head = append(head, "Connection: close")
 		}
 		err = writeHead(p.down.out, line, slices.DeleteFunc(head, func(f field) bool { return strings.EqualFold(f.name(), altSvc) }))
 		if err != nil || status >= http.StatusOK || e.switched {

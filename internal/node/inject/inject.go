@@ -69,6 +69,7 @@ func (in *Injector) Interpose(owner fair.Owner, far *net.TCPConn, done func()) (
 		tunnel.Abort(far)
 		return nil, err
 	}
+	boundBacklog(inner, far)
 	link := &Link{Conn: outer, near: &wire{Socket: tunnel.NewSocket(inner)}, far: &wire{Socket: tunnel.NewSocket(far)}, settled: make(chan struct{})}
 	go func() {
 		defer done()

@@ -24,7 +24,10 @@ func stalledUpload(t *testing.T) (link *Link, server end, written uint64) {
 		check(t, err)
 		check(t, raw.Control(func(fd uintptr) { check(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option[0], option[1])) }))
 	}
-	_, err := fmt.Fprintf(actor, "PUT / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
+	raw, err := link.far.SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) { check(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, 2*size)) }))
+	_, err = fmt.Fprintf(actor, "PUT / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
 	check(t, errors.Join(err, actor.wire.Finish()))
 	for link.near.passed.Load() < size {
 		time.Sleep(time.Millisecond)
@@ -56,5 +59,27 @@ func TestADeadInstancesUploadNeverCompletes(t *testing.T) {
 	link.Reset()
 	if n, err := io.Copy(io.Discard, server); err == nil || uint64(n) > written/2 {
 		t.Errorf("the server has had %d bytes, and %v", n, err)
+	}
+}
+
+// The server reads much at full speed, which has the kernel enlarge every buffer that it may, and then stops.
+func TestALinkTakesLittleMoreThanTheServerHas(t *testing.T) {
+	r := newRig(t)
+	actor, server := r.connect(true)
+	go func() {
+		_, err := io.WriteString(actor, "PUT / HTTP/1.1\r\nHost: api.example\r\nContent-Length: 1000000000\r\n\r\n")
+		for piece := make([]byte, 1<<20); err == nil; {
+			_, err = actor.Write(piece)
+		}
+	}()
+	_, err := io.CopyN(io.Discard, server, 16<<20)
+	check(t, err)
+	link := r.links[0]
+	defer link.Reset()
+	for range 100 {
+		if held := link.near.Queued(unix.SIOCINQ) + link.far.Queued(unix.SIOCOUTQNSD); held > 2*Held {
+			t.Fatalf("it holds %d bytes", held)
+		}
+		time.Sleep(2 * time.Millisecond)
 	}
 }

@@ -96,6 +96,10 @@ func (s *socket) fixBuffers(receive int) error {
 
 // boundFar fixes how much a socket that faces another host holds for a peer that has stalled. The window can only grow.
 func (s *socket) boundFar(window int) error {
+	unsent := sendBuffer
+	if s.behind != nil {
+		unsent -= inject.Held
+	}
 	return s.control(func(fd int) error {
 		const receiveLocked = 2
 		// Without privilege, only a high low-water mark enlarges the buffer beyond the host's small limit.
@@ -104,7 +108,7 @@ func (s *socket) boundFar(window int) error {
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, window),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, receiveLocked),
-			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, sendBuffer))
+			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, unsent))
 	})
 }
 
