@@ -108,10 +108,21 @@ func (s *segment) load(f vfs.File) error {
 		return nil
 	}
 	// What cannot be read counts as damaged, and is repaired from other nodes.
-	data := make([]byte, s.size)
-	n, _ := f.ReadAt(data, 0)
-	s.entries = s.scan(data[:n])
+	s.entries = s.scan(readAround(f, s.size))
 	return f.SyncData() // A killed process may have left them in the cache alone.
+}
+
+// readAround returns a file's bytes, with zeros for each page that cannot be read.
+func readAround(f io.ReaderAt, size int64) []byte {
+	data := make([]byte, size)
+	n, _ := f.ReadAt(data, 0)
+	for off := int64(n); off < size; {
+		end := min(off/page*page+page, size)
+		n, _ = f.ReadAt(data[off:end], off)
+		clear(data[off+int64(n) : end])
+		off = end
+	}
+	return data
 }
 
 func (s *segment) readTrailer(f io.ReaderAt) (entries []entry) {
