@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // A blockFile is the sparse file on the host that holds a volume's blocks. It is
@@ -38,8 +39,7 @@ func (f *blockFile) read(p []byte, off uint64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.lost == nil {
-		// Waiting for a range that holds nothing only collects the file's error, once.
-		f.lost = os.NewSyscallError("write blocks back", unix.SyncFileRange(int(f.file.Fd()), 1<<62, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
+		f.lost = room.WriteBackError(f.file)
 	}
 	return f.lost
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -54,7 +53,7 @@ func (s *Set) pastLog() *outlog.Log {
 
 func (s *Set) openPastLocked() (err error) {
 	if s.past == nil {
-		s.past, err = outlog.Open(filepath.Join(s.config.Dir, pastName), pastLimit)
+		s.past, err = s.openLog(pastName, pastLimit)
 	}
 	return err
 }

@@ -174,7 +174,7 @@ func (s *Set) newCommand(name string) (c *Command, err error) {
 	c = &Command{set: s, writing: make(chan struct{}, 1), changed: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
 	c.unkilled, c.killed = context.WithCancel(c.ctx)
-	c.journal, err = outlog.Open(filepath.Join(s.config.Dir, name), journalLimit)
+	c.journal, err = s.openLog(name, journalLimit)
 	return c, err
 }
 
@@ -603,4 +603,14 @@ func (s *Set) Close() {
 	for _, c := range s.List() {
 		c.journal.Close()
 	}
+}
+
+// openLog opens a log in the set's directory, whose loss fails the set.
+func (s *Set) openLog(name string, limit int64) (*outlog.Log, error) {
+	log, err := outlog.Open(filepath.Join(s.config.Dir, name), limit)
+	if err != nil {
+		return nil, err
+	}
+	log.OnLoss(s.config.Fail)
+	return log, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 const readSize = 128 << 10
@@ -36,11 +37,20 @@ type Log struct {
 	place      place
 	// unspooled says that output may have been taken since the log has left its disk, and not appended.
 	unspooled bool
+
+	sums pageSums
+	// writeBackError is [room.WriteBackError], but for tests. FailedWrite is what it last gave, until the log has been written again.
+	writeBackError func(*os.File) error
+	failedWrite    error
+	// lost is what onLoss has been told.
+	lost   error
+	onLoss func(error)
 }
 
 // Open opens or creates the log at path, which keeps about limit bytes.
 func Open(path string, limit int64) (*Log, error) {
-	t, offDisk := &Log{path: path, limit: limit, grown: make(chan struct{})}, isOutdated(path)
+	t := &Log{path: path, limit: limit, grown: make(chan struct{}), sums: pageSums{}, writeBackError: room.WriteBackError, onLoss: func(error) {}}
+	offDisk := isOutdated(path)
 	var err error
 	if offDisk {
 		t.place = inRefuge
@@ -54,6 +64,10 @@ func Open(path string, limit int64) (*Log, error) {
 		return nil, err
 	}
 	t.start = t.oldestKept()
+	if t.noteWriteBackLocked(); t.failedWrite != nil { // Nothing tells which pages it has cost.
+		t.Close()
+		return nil, &os.PathError{Op: "open", Path: path, Err: t.failedWrite}
+	}
 	if err = t.unspool(path + SpoolSuffix); err == nil && offDisk { // The log may have moved between a take and its append.
 		err = t.unspool(refugeOf(path) + SpoolSuffix)
 		time.AfterFunc(returnEvery, t.returnToDisk)
@@ -86,6 +100,9 @@ func (t *Log) Load(ctx context.Context, saved page.Space) error {
 	}
 	err = saved.Load(ctx, present, func(p []byte, off uint64) error {
 		_, err := file.WriteAt(p, int64(off))
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.sums.extend(p, int64(off))
 		return err
 	})
 	t.mu.Lock()
@@ -155,6 +172,7 @@ func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 		return errors.Join(err, t.window.truncate(t.end))
 	}
 	t.unspooled = t.unspooled && stream == System
+	t.sums.extend(p, t.end)
 	t.end += int64(len(p))
 	close(t.grown)
 	t.grown = make(chan struct{})
@@ -168,6 +186,7 @@ func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 // trimLocked frees what is no longer kept, except what the newest mark has yet to save.
 func (t *Log) trimLocked() error {
 	for _, r := range (page.Ranges{{End: uint64(t.start)}}).Subtract(t.marked.unsaved()) {
+		t.sums.forget(r)
 		if err := t.window.free(r); err != nil {
 			return err
 		}
@@ -204,7 +223,7 @@ func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Rec
 		off := int64(page.Floor(uint64(from)))
 		buffer := buffers.Get()
 		pages := buffer[:min(t.end-off, readSize)]
-		_, err := t.window.ReadAt(pages, off)
+		err := t.readLocked(pages, off)
 		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
 		t.mu.Unlock()
 		if err == nil {
@@ -272,15 +291,14 @@ func (m Mark) Change(space string) page.Change {
 	return c
 }
 
-// ReadAt reads the log without what came after m.
+// ReadAt reads whole pages of the log, without what came after m.
 func (m Mark) ReadAt(p []byte, off int64) (int, error) {
-	n := min(int64(len(p)), m.end-off)
-	clear(p[n:])
 	m.tape.mu.Lock()
 	defer m.tape.mu.Unlock()
-	if _, err := m.tape.window.ReadAt(p[:n], off); err != nil {
+	if err := m.tape.readLocked(p[:min(int64(len(p)), m.tape.end-off)], off); err != nil {
 		return 0, err
 	}
+	clear(p[min(int64(len(p)), m.end-off):])
 	return len(p), nil
 }
 

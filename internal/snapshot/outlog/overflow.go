@@ -17,7 +17,7 @@ import (
 // No usual chmod of a directory tree sets it.
 const outdated = os.ModeSticky
 
-var errOutdated = errors.New("its newest output was only in the last worker's memory, as the disk and /run were full")
+var errOutdated = errors.New("some of its output was only in the last worker's memory, as the disk had lost it, or was full like /run")
 
 // A place is where a log's window is.
 type place int
@@ -49,7 +49,7 @@ func (t *Log) keptLocked() page.Ranges {
 // copyToLocked returns the window as it is once it has been copied to an empty file.
 func (t *Log) copyToLocked(file *os.File) (window, error) {
 	next := window{file, t.window.base}
-	return next, errors.Join(next.fill(t.window, t.keptLocked()), next.truncate(t.end))
+	return next, errors.Join(next.fill(t.window, nil), t.rewriteLocked(next), next.truncate(t.end))
 }
 
 // overflowLocked moves the log to its next place if err says that this one is full, and reports whether it has.
