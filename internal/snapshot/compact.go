@@ -69,8 +69,16 @@ func (w *Writer) readyCompaction() *compaction {
 // the bytes that it uploaded. It runs beside Upload and Commit, and delays neither.
 func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	w.mu.Lock()
-	base, c := w.base, &compaction{victims: w.victims(w.base)}
-	if w.compaction != nil || len(c.victims) == 0 {
+	base := w.base
+	w.mu.Unlock()
+	return w.compact(ctx, base, w.victims(base))
+}
+
+// compact does nothing if another compaction is under way or waits, or if base is no longer the writer's.
+func (w *Writer) compact(ctx context.Context, base *baseline, victims map[string]bool) (stored uint64, err error) {
+	c := &compaction{victims: victims}
+	w.mu.Lock()
+	if w.compaction != nil || w.base != base || len(victims) == 0 {
 		w.mu.Unlock()
 		return 0, nil
 	}

@@ -41,6 +41,8 @@ type Cut struct {
 	Beside func(ctx context.Context, key string, pack []byte)
 	// Fed says that its receiver has been sent the spool, and so needs none of that one's packs.
 	Fed bool
+	// MakeRoom may be nil.
+	MakeRoom *MakeRoom
 }
 
 // Stats is what a generation cost.
@@ -75,6 +77,8 @@ type Upload struct {
 	// spooled is the provisional cut that it holds, or nil, and moved says where that one's pages now are.
 	spooled *tip
 	moved   relocation
+	// repeated is nil unless it [Upload.Repeats].
+	repeated *heads.Kept
 }
 
 // A baseline is a generation as its writer knows it: what the next cut's changes are against.
@@ -108,10 +112,11 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
 
 // A Taking says how the newest provisional cut is stored.
 type Taking struct {
-	// Name, Beside and Fed are as in a [Cut].
-	Name   string
-	Beside func(ctx context.Context, key string, pack []byte)
-	Fed    bool
+	// Name, Beside, Fed and MakeRoom are as in a [Cut].
+	MakeRoom *MakeRoom
+	Name     string
+	Beside   func(ctx context.Context, key string, pack []byte)
+	Fed      bool
 	// Hasty says that somebody waits for it.
 	Hasty bool
 }
@@ -130,7 +135,7 @@ func (w *Writer) TakeSpooled(how Taking) func(context.Context) (*Upload, error) 
 			w.taken = nil
 		}()
 		cut := from.cut
-		cut.Name, cut.Beside, cut.Fed = how.Name, how.Beside, how.Fed
+		cut.Name, cut.Beside, cut.Fed, cut.MakeRoom = how.Name, how.Beside, how.Fed, how.MakeRoom
 		for name := range from.index {
 			if !format.IsPatches(name) {
 				cut.Changes = append(cut.Changes, page.Change{Space: name})
@@ -147,6 +152,11 @@ type taking struct{ fresh, hasty bool }
 func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*Upload, error) {
 	if err := w.rejoin(ctx); err != nil {
 		return nil, err
+	}
+	if cut.MakeRoom != nil && w.cramped.Swap(false) {
+		if u, err := w.repeat(ctx, *cut.MakeRoom); u != nil || err != nil {
+			return u, err
+		}
 	}
 	w.mu.Lock()
 	base, number, lost := w.base, w.head.NextGeneration(), w.lost
@@ -187,6 +197,7 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 		moved, err = d.empty(p, emptied, dead)
 		return d, err
 	})
+	w.cramped.Store(errors.Is(err, blob.ErrFull))
 	if err != nil {
 		return nil, err
 	}
@@ -391,6 +402,9 @@ func (g *baseline) weightUnder(change format.Index) format.Weight {
 
 // Kept returns the generation that u becomes if it is committed. Another node can open it before that.
 func (u *Upload) Kept() heads.Kept {
+	if u.Repeats() {
+		return *u.repeated
+	}
 	at := u.next.manifest.CutAt
 	return heads.Kept{Generation: u.Generation, CutAt: at, Lag: wallclock.Lag(at), Manifest: u.ref, Cut: heads.CutID{Epoch: u.epoch, Sequence: u.cut.Sequence}}
 }

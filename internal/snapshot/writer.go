@@ -45,6 +45,8 @@ type Writer struct {
 	collectNow chan struct{}
 	// short is the last that Collect has heard of the store's room, and refused says that an upload has met the margin since its last round.
 	short, refused atomic.Bool
+	// cramped says that the store has had no room for the last upload of a cut.
+	cramped atomic.Bool
 
 	// Only Upload and Spool use the prints.
 	prints map[string]*prints
@@ -196,7 +198,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (hea
 // The function that it returns does the rest, must be called, and takes turns as Commit does.
 func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func() (heads.Head, error) {
 	m, mine := u.next.manifest, u.Kept()
-	mine.Name, mine.Final = opts.Name, opts.ExitCode != nil || opts.Aside
+	if !u.Repeats() {
+		mine.Name, mine.Final = opts.Name, opts.ExitCode != nil || opts.Aside
+	}
 	w.mu.Lock()
 	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()
@@ -216,13 +220,16 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 			return heads.ErrDone
 		}
 		was := *h
-		h.AddChurn(u.churn)
+		if !u.Repeats() {
+			h.AddChurn(u.churn)
+			h.Ran = time.Since(w.zero)
+		}
 		h.Push(mine)
 		w.retention.retire(h, opts.Hold, time.Now())
 		if short {
 			h.Shed(wallclock.Now(), opts.Hold)
 		}
-		h.Needs, h.Footprint, h.Ran = m.Needs, m.Footprint, time.Since(w.zero)
+		h.Needs, h.Footprint = m.Needs, m.Footprint
 		if w.Meter != nil {
 			h.Meter = w.Meter()
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/node/save"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -24,10 +26,14 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	if beside == nil && (!s.Lent || in.feedsAll()) {
 		beside = in.feed.ToFollower()
 	}
+	var makeRoom *snapshot.MakeRoom
+	if from.last == nil {
+		makeRoom = &snapshot.MakeRoom{Hold: in.held()}
+	}
 	var store func(context.Context) (*snapshot.Upload, error)
 	if s.Lent {
 		content := in.content(in.captured)
-		content.Fed = from.target == nil
+		content.Fed, content.MakeRoom = from.target == nil, makeRoom
 		content.Name, content.Beside, content.Defer = s.Label, beside, from.last == nil && beside == nil
 		backlog, _ := writer.Backlog()
 		ctx = in.client().Captured(from.ctx, sizeOf(content.Changes)+backlog.StoredBytes)
@@ -35,7 +41,7 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	} else {
 		hasty := s.Job != nil && s.Job.Purpose > save.Routine
 		ctx = in.client().Committing(ctx, func() bool { return hasty || in.submitted.Load() > 0 })
-		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Fed: from.target == nil, Hasty: hasty})
+		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Fed: from.target == nil, Hasty: hasty, MakeRoom: makeRoom})
 	}
 	in.uploadBegan = time.Now()
 	in.uploading.Store(true)
@@ -124,6 +130,20 @@ func (in *saver) swap(s *save.Step) {
 	in.book = writer.Swap(ctx, s.Upload, snapshot.CommitOptions{Name: s.Label, Hold: in.held(), Handover: s.Handover, Accepts: s.Accepts, Again: in.storeAgain(s.Cut)})
 }
 
+// errMakingRoom ends a commit that has only freed dead bytes.
+var errMakingRoom = fmt.Errorf("%w, as dead bytes are being freed first: %w", heads.ErrNotCommitted, blob.ErrFull)
+
+// noteRepetition follows the commit of an upload that has saved no further cut.
+func (in *saver) noteRepetition(u *snapshot.Upload) {
+	in.keptCut.Store(0) // The follower's cut may read packs that will now be deleted.
+	in.updateStatus(func(status *Status) {
+		status.Generation = u.Generation
+		status.StoredBytes += u.StoredBytes
+	})
+	in.noteCommit(u.Generation, u.Kept().CutAt)
+	in.event("commit", "generation %d: the last one again, in less of the store's room", u.Generation)
+}
+
 // bookCommit ends a commit, and only then lets anyone count on its cut.
 func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 	head, err := in.book()
@@ -134,6 +154,10 @@ func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 		if err != nil && errors.Is(context.Cause(last.committing), ErrCommitted) {
 			head, err = heads.Head{}, nil
 		}
+	}
+	if err == nil && s.Upload.Repeats() {
+		in.noteRepetition(s.Upload)
+		err = errMakingRoom
 	}
 	if err != nil {
 		if !errors.Is(err, heads.ErrNotCommitted) {

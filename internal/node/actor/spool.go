@@ -145,7 +145,7 @@ func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
 	filesSaved := in.saveHostFilesBeside(c.HostFiles)
 	in.noteStoredFiles()
 	var offer *snapshot.Offer
-	if s.Upload != nil {
+	if s.Upload != nil && !s.Upload.Repeats() {
 		stats = s.Upload.Stats
 		offer, err = writer.SpoolUpload(ctx, s.Upload, d.Add)
 	} else {
