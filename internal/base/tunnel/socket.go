@@ -142,3 +142,10 @@ func (s *Socket) Close() error {
 
 // NetConn is for [Abort].
 func (s *Socket) NetConn() net.Conn { return s.tcp }
+
+// BoundUnsent has writes wait while so many bytes are unsent. It does nothing once the socket is closed.
+func (s *Socket) BoundUnsent(n int) {
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, n) })
+	}
+}

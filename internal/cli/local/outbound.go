@@ -35,6 +35,8 @@ const (
 	idleTimeout = time.Minute
 	// maxFlows bounds both TCP handshakes and UDP flows.
 	maxFlows = 4096
+	// heldPerFlow bounds what the stack takes for a far end. Nodes cannot see those bytes leave, and would take a slow reader of many for one that has stopped.
+	heldPerFlow = 128 << 10
 )
 
 // An outbound ends the TCP and UDP that leave the hub's namespace, and repeats
@@ -73,7 +75,7 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
 	o := &outbound{egress, policy, make(chan struct{}, maxFlows), newFinGate(link)}
-	forwarder := tcp.NewForwarder(s, 0, maxFlows, o.carryTCP)
+	forwarder := tcp.NewForwarder(s, heldPerFlow, maxFlows, o.carryTCP)
 	s.SetTransportProtocolHandler(tcp.ProtocolNumber, func(id stack.TransportEndpointID, pkt *stack.PacketBuffer) bool {
 		o.gate.begin(id, pkt.TransportHeader().Slice())
 		return forwarder.HandlePacket(id, pkt)
@@ -82,7 +84,9 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 	const nic = 1
 	// The forwarder gets no first packet from a port whose last connection is in TIME_WAIT. No packet lingers on a tun device.
 	sack, timeWait := tcpip.TCPSACKEnabled(true), tcpip.TCPTimeWaitTimeoutOption(500*time.Millisecond)
+	held := tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: heldPerFlow, Max: heldPerFlow}
 	for _, err := range []tcpip.Error{
+		s.SetTransportProtocolOption(tcp.ProtocolNumber, &held),
 		s.SetTransportProtocolOption(tcp.ProtocolNumber, &sack), s.SetTransportProtocolOption(tcp.ProtocolNumber, &timeWait),
 		s.CreateNIC(nic, o.gate), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true),
 	} {

@@ -191,6 +191,7 @@ func (o *outbound) carryTCP(r *tcp.ForwarderRequest) {
 }
 
 func (f *flow) carry(queue *waiter.Queue, near tcpip.Endpoint, far *tunnel.Socket) {
+	far.BoundUnsent(heldPerFlow / 4)
 	f.mu.Lock()
 	f.TCPConn, f.endpoint, f.far = gonet.NewTCPConn(queue, near), near, far
 	f.mu.Unlock()

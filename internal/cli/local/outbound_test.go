@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
-const uploadSize = 600 << 10
+// uploadSize is more than the server has room for, and less than the hub has.
+const uploadSize = 24 << 10
 
 // uploadThroughHub returns once the hub has acknowledged an upload, of which the server has read nothing.
 func uploadThroughHub(t *testing.T) (client *tunnel.Socket, server *net.TCPConn) {
@@ -28,6 +30,13 @@ func uploadThroughHub(t *testing.T) (client *tunnel.Socket, server *net.TCPConn)
 		t.Fatal(err)
 	}
 	listener := networktest.Listen(t, world.Outside, ":80")
+	raw, err := listener.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 4096) })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	near, err := network.DialFrom(t.Context(), hub, "tcp", netip.AddrPortFrom(networktest.Public, 80))
 	if err != nil {
 		t.Fatal(err)
@@ -83,5 +92,14 @@ func TestAResetOvertakesWhatTheHubHoldsForAStalledFarEnd(t *testing.T) {
 	})
 	if n, failure := io.Copy(io.Discard, server); err != nil || failure == nil || n == uploadSize {
 		t.Errorf("the server has had %d bytes, and %v, %v", n, failure, err)
+	}
+}
+
+func TestTheHubTakesLittleForAStalledFarEnd(t *testing.T) {
+	client, _ := uploadThroughHub(t)
+	_ = client.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+	written, _ := client.Write(make([]byte, 16<<20))
+	if taken := written - client.Queued(unix.SIOCOUTQ); taken > 4*heldPerFlow {
+		t.Errorf("it has taken %d bytes", taken)
 	}
 }

@@ -415,3 +415,12 @@ func TestALookalikeIsFoundInPiecesOfAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestAfterAnEmptyLineGetsItsHeader(t *testing.T) {
+	actor, server := newRig(t).connect(true)
+	_, err := io.WriteString(actor, "\r\nGET / HTTP/1.1\r\nHost: api.example\r\n\r\n")
+	check(t, err)
+	if head, err := readFields(bufio.NewReader(server), recordSize); !slices.Equal(head.values("Authorization"), []string{key}) {
+		t.Errorf("the server reads %q, %v", head, err)
+	}
+}

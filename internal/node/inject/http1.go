@@ -2,6 +2,7 @@ package inject
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -98,18 +99,23 @@ func (p *http1Proxy) requests(ctx context.Context) error {
 
 // seemsRequest looks at as few bytes as it takes to tell, since another protocol may have said all for now.
 func seemsRequest(in *bufio.Reader) (bool, error) {
-	inMethod := true
-	for n := 1; n <= in.Size(); n++ {
+	if _, err := in.Peek(1); err != nil {
+		return false, err
+	}
+	arrived, _ := in.Peek(in.Buffered())
+	inMethod, first := true, 1
+	if rest := bytes.TrimLeft(arrived, "\r\n"); len(rest) > 0 { // Servers ignore empty lines before a request.
+		first += len(arrived) - len(rest)
+	}
+	for n := first; n <= in.Size(); n++ {
 		start, err := in.Peek(n)
-		if err != nil && len(start) == 0 {
-			return false, err
-		} else if err != nil {
+		if err != nil {
 			return false, nil // The filter meets that error behind these bytes.
 		}
 		switch c := start[n-1]; {
 		case c == '\n':
 			return strings.Contains(string(start), " HTTP/1."), nil
-		case c == ' ' && n > 1:
+		case c == ' ' && n > first:
 			inMethod = false
 		case inMethod && !httpguts.IsTokenRune(rune(c)), c < ' ' && c != '\r':
 			return false, nil

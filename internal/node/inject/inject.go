@@ -69,8 +69,9 @@ func (in *Injector) Interpose(owner fair.Owner, far *net.TCPConn, done func()) (
 		tunnel.Abort(far)
 		return nil, err
 	}
-	boundBacklog(inner, far)
 	link := &Link{Conn: outer, near: &wire{Socket: tunnel.NewSocket(inner)}, far: &wire{Socket: tunnel.NewSocket(far)}, settled: make(chan struct{})}
+	_ = inner.SetReadBuffer(Held / 3) // The kernel doubles it, and then never enlarges it. It fails only for a socket that is closed.
+	link.far.BoundUnsent(Held / 6)
 	go func() {
 		defer done()
 		(&session{Injector: in, Link: link, owner: owner}).run()

@@ -15,14 +15,6 @@ import (
 // and would take a slow reader of many for one that has stopped.
 const Held = 192 << 10
 
-// boundBacklog keeps the kernel from enlarging a link's buffers beyond [Held]. It fails only for sockets that are closed.
-func boundBacklog(near, far *net.TCPConn) {
-	_ = near.SetReadBuffer(Held / 3) // The kernel doubles it.
-	if raw, err := far.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, Held/6) })
-	}
-}
-
 // A Link is the socket that the relay uses in place of a far end. That is on the loopback, which acknowledges
 // everything at once and passes a reset on only in its turn. So the link also speaks for the far socket. Goroutines may share it.
 type Link struct {

@@ -24,10 +24,8 @@ func stalledUpload(t *testing.T) (link *Link, server end, written uint64) {
 		check(t, err)
 		check(t, raw.Control(func(fd uintptr) { check(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option[0], option[1])) }))
 	}
-	raw, err := link.far.SyscallConn()
-	check(t, err)
-	check(t, raw.Control(func(fd uintptr) { check(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, 2*size)) }))
-	_, err = fmt.Fprintf(actor, "PUT / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
+	link.far.BoundUnsent(2 * size)
+	_, err := fmt.Fprintf(actor, "PUT / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
 	check(t, errors.Join(err, actor.wire.Finish()))
 	for link.near.passed.Load() < size {
 		time.Sleep(time.Millisecond)
