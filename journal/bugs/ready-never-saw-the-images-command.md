@@ -8,6 +8,6 @@
 
 **Fix.** Only `--start` replaces them. Without a start command the trial runs the image's own.
 
-**Cost.** With `--ready` alone on a base whose `Cmd` ends at once, such as a shell, actors now end as on that base. `CMD []` clears it.
+**A wrong first fix** also kept a base's bare shell or interpreter, which ends at once, so `--ready` alone failed on most bases. A tester found that. Those are dropped as before, by a list of names: one word is no sign, as `redis-server` shows.
 
-**Test.** `TestATemplatesCommandsRunWhereTheyAreMeantTo`.
+**Tests.** `TestATemplatesCommandsRunWhereTheyAreMeantTo` and `TestATestOfReadinessAloneDropsOnlyABasesPrompt`.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -84,4 +85,26 @@ func TestAPanicAtEitherEndOfAPipeIsAnError(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
+}
+
+func TestAnIndexKeepsNoHeaderAlive(t *testing.T) {
+	r, stream := io.Pipe()
+	go func() {
+		w, comment := tar.NewWriter(stream), strings.Repeat("a", 1_000_000)
+		for i := range 100 {
+			records := map[string]string{"comment": comment, "SCHILY.xattr.user.a": "b"}
+			_ = w.WriteHeader(&tar.Header{Name: fmt.Sprint("é", i), Typeflag: tar.TypeSymlink, Linkname: "é", PAXRecords: records})
+		}
+		stream.CloseWithError(w.Close())
+	}()
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	x := must(readIndex(t.Context(), r))
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if after.HeapAlloc > before.HeapAlloc+32<<20 || len(x) != 101 {
+		t.Errorf("%d entries take the heap from %d to %d MiB", len(x), before.HeapAlloc>>20, after.HeapAlloc>>20)
+	}
+	runtime.KeepAlive(x)
 }

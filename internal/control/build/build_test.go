@@ -12,6 +12,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/recipe"
 )
 
@@ -116,4 +117,14 @@ func TestATenantBeyondItsTurnsWaitsAndAnotherDoesNot(t *testing.T) {
 			t.Error("a turn was not passed on")
 		}
 	})
+}
+
+func TestATestOfReadinessAloneDropsOnlyABasesPrompt(t *testing.T) {
+	for command, kept := range map[string]bool{"/bin/bash": false, "node": false, "node server.js": true, "redis-server": true} {
+		base := &recipe.Stage{}
+		base.Config.Cmd = strings.Fields(command)
+		if got := configOf(base, &v1.BuildRequest{Ready: "true"}).Cmd; len(got) > 0 != kept {
+			t.Errorf("%s becomes %q", command, got)
+		}
+	}
 }

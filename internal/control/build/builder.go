@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -355,14 +357,20 @@ func configOf(s *recipe.Stage, r *v1.BuildRequest) spec.ImageConfig {
 	config := s.Config
 	if r.Start+r.Ready != "" {
 		config.Ready = inShell(s.Shell, r.Ready)
-	}
-	if r.Start != "" {
-		config.Start = inShell(s.Shell, r.Start)
-		if !s.HasCommand { // The base's is often a shell, whose end would end the actor.
+		if !s.HasCommand && (r.Start != "" || isPrompt(config.Cmd)) {
 			config.Entrypoint, config.Cmd = nil, nil
 		}
 	}
+	if r.Start != "" {
+		config.Start = inShell(s.Shell, r.Start)
+	}
 	return config
+}
+
+// isPrompt reports whether a command only reads others from its input, as that of most bases does. Its end would end the actor at once.
+func isPrompt(command []string) bool {
+	prompts := []string{"sh", "ash", "bash", "dash", "zsh", "python", "python3", "pypy3", "node", "irb", "jshell", "julia", "R"}
+	return len(command) == 1 && slices.Contains(prompts, path.Base(command[0]))
 }
 
 func inShell(shell []string, command string) []string {

@@ -57,10 +57,11 @@ func readIndex(ctx context.Context, archive io.Reader) (index, error) {
 		if len(h.Name) > maxPath || len(h.Linkname) > maxPath {
 			return nil, fmt.Errorf("the path or the link of %.200q has over %d bytes", h.Name, maxPath)
 		}
-		name, e := relative(h.Name), entry{Type: h.Typeflag, Mode: h.Mode & 0o7777, UID: h.Uid, GID: h.Gid, ModTime: h.ModTime.UTC(), Xattrs: map[string]string{}}
+		// Each string that is kept is cloned, as it may be part of a header of a megabyte.
+		name, e := strings.Clone(relative(h.Name)), entry{Type: h.Typeflag, Mode: h.Mode & 0o7777, UID: h.Uid, GID: h.Gid, ModTime: h.ModTime.UTC(), Xattrs: map[string]string{}}
 		for key, value := range h.PAXRecords {
 			if xattr, ok := strings.CutPrefix(key, "SCHILY.xattr."); ok && image.KeepsAttribute(xattr) {
-				e.Xattrs[key] = value
+				e.Xattrs[strings.Clone(key)] = strings.Clone(value)
 			}
 		}
 		switch h.Typeflag {
@@ -79,7 +80,7 @@ func readIndex(ctx context.Context, archive io.Reader) (index, error) {
 				return nil, fmt.Errorf("%.200q is a link to a file that the archive lacks", h.Name)
 			}
 		case tar.TypeSymlink:
-			e.Link = h.Linkname
+			e.Link = strings.Clone(h.Linkname)
 		case tar.TypeDir, tar.TypeFifo:
 		default:
 			continue

@@ -44,8 +44,8 @@ var (
 	opening = regexp.MustCompile("\\$[{\\\\`]")
 	// flatVariable matches a ${...} that surely has no other inside.
 	flatVariable = regexp.MustCompile("\\$\\{[^{}'\"\\\\`/\n]*\\}")
-	// patternUse matches the name and the operator of a ${...} that applies a pattern.
-	patternUse = regexp.MustCompile(`\$\{([\pL\p{Nd}_]+|[@*#?$!-])(//|[#%/])`)
+	// patternUse matches the name and the operator of a ${...} that applies a pattern. Its third group has the rest, if that surely names no variable.
+	patternUse = regexp.MustCompile("\\$\\{([\\pL\\p{Nd}_]+|[@*#?$!-])(//|[#%/])([^$}'\"]*[^$}'\"\\\\`]\\})?")
 )
 
 // nesting bounds the depth of the variables in a text. BuildKit's lexer recurses that deep, and copies its result at each level.
@@ -58,9 +58,10 @@ func (d *dockerfile) expander(env []string, raw bool) instructions.SingleWordExp
 	lex, variables := shell.NewLex(d.escape), shell.EnvsFromSlice(env)
 	lex.SkipProcessQuotes = raw
 	return func(word string) (_ string, err error) {
-		m := &meteredEnv{EnvGetter: variables, budget: &d.budget, size: len(word), depth: nesting(word), operators: map[string]string{}}
+		m := &meteredEnv{EnvGetter: variables, budget: &d.budget, size: len(word), operand: len(word), depth: nesting(word), operators: map[string]string{}}
 		for _, use := range patternUse.FindAllStringSubmatch(word, -1) {
 			m.operators[use[1]] = max(m.operators[use[1]], use[2]) // The greatest is "//".
+			m.operandGrows = m.operandGrows || use[3] == ""
 		}
 		if err := d.spend(0, len(word)*m.depth*workPerLevel); err != nil {
 			return "", err
@@ -82,8 +83,9 @@ func (d *dockerfile) expander(env []string, raw bool) instructions.SingleWordExp
 type meteredEnv struct {
 	shell.EnvGetter
 	budget *budget
-	// size bounds what the word has grown to, and so any pattern or replacement in it.
-	size, depth int
+	// size bounds what the word has grown to, and operand any pattern or replacement in it. OperandGrows says that those may name variables.
+	size, operand, depth int
+	operandGrows         bool
 	// operators has, by a variable's name, the costliest operator that applies a pattern to it.
 	operators map[string]string
 	exhausted bool
@@ -94,12 +96,14 @@ func (m *meteredEnv) Get(name string) (string, bool) {
 	value, set := m.EnvGetter.Get(name)
 	growth, work := len(value), 0
 	if m.operators[name] != "" {
-		work = (len(value) + workPerPattern) * m.size
+		work = (len(value) + workPerPattern) * m.operand
 	}
 	if m.operators[name] == "//" {
-		growth = (len(value) + 1) * m.size
+		growth = (len(value) + 1) * m.operand
 	}
-	m.size += growth
+	if m.size += growth; m.operandGrows {
+		m.operand = m.size
+	}
 	if m.size > maxPlanned || m.budget.spend(0, work+growth*(m.depth+1)*workPerLevel) != nil {
 		m.exhausted = true
 		panic(errTooLarge)

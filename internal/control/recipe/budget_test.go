@@ -37,6 +37,7 @@ func TestASmallDockerfileCannotCostMuch(t *testing.T) {
 		"volumes":             long + repeated("VOLUME "+strings.Repeat("$A ", 100)+"\n", 50),
 		"mounts":              long + "WORKDIR $A\nRUN " + strings.Repeat("--mount=type=tmpfs,target=x ", 2000) + "true",
 		"a foreign name":      long + "ARG é=$A\nVOLUME ${é//?/$A}",
+		"a hidden brace":      long + "VOLUME ${A//?/\\}$A}",
 		"a long pattern":      long + "VOLUME ${NONE#" + strings.Repeat("$A", 100) + "}",
 		"nesting":             "FROM a\nVOLUME " + strings.Repeat("${a:-x", 9000) + strings.Repeat("}", 9000),
 		"nesting over lines":  "FROM a\nRUN <<END " + strings.Repeat("$\\\n{a:-x", 9000) + strings.Repeat("}", 9000) + "\nEND",
@@ -65,4 +66,8 @@ func TestStepsCannotCostMuch(t *testing.T) {
 	if _, err := must(Steps(m)).Plan(nil); !errors.Is(err, errTooLarge) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAReplacementBesidePlainUsesIsPlanned(t *testing.T) {
+	must(plan("FROM a\nARG B=feature/add-login-page-for-the-admin-area\n" + `ENV INFO="branch=${B} tag=${B//\//-} log=/var/log/${B} cache=/cache/${B}"`))
 }
