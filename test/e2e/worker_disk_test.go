@@ -115,6 +115,7 @@ func TestAResumeWaitsForRoomOnTheWorkersDisk(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
 	smallDisk(t, c)
+	resizeDisk(t, c, 288<<20) // Beside the worker's copy of its program, one actor's files fit well, and two do not.
 	c.Up("--workers", "1")
 	fill := func(name string) {
 		c.Eventually(func() error { // The worker may not have seen yet that the last one's files are gone.
