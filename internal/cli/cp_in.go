@@ -17,7 +17,7 @@ import (
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/archive"
-	"github.com/stet-run/stet/internal/host/fileop"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) error {
@@ -58,7 +58,7 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	defer r.Close()
 	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
 	record := "./" + plan.scripts()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver(record), Env: []string{fileop.CopyEnv(record)}, Stdin: r, Durable: true})
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver(record), Env: []string{names.CopyEnv(record)}, Stdin: r, Durable: true})
 }
 
 // userOf returns as whom an actor's commands run. That is root if none can run as its image's user, as a copy may be meant to mend that.
@@ -138,7 +138,7 @@ func (d *delivery) scripts() string { return path.Dir(d.entries[0].Name) + "-scr
 func (d *delivery) write(w io.Writer) error {
 	const namesInACall = 100
 	stages, undo, commit := new(strings.Builder), new(strings.Builder), new(strings.Builder)
-	begun := operand(path.Join(d.scripts(), fileop.CopyBegun))
+	begun := operand(path.Join(d.scripts(), names.CopyBegun))
 	fmt.Fprintln(undo, "rm -f", begun)
 	fmt.Fprintln(commit, "trap '' HUP INT TERM PIPE; : >"+begun, "|| exit")
 	for _, dir := range slices.Sorted(maps.Keys(d.moves)) {
@@ -158,7 +158,7 @@ func (d *delivery) write(w io.Writer) error {
 	addScript := func(name string, lines fmt.Stringer) error {
 		return p.AddText(d.scripts()+name, fmt.Sprint("{\n", lines, "}\n"))
 	}
-	if err := p.AddText(path.Join(d.scripts(), fileop.CopyStages), stages.String()); err != nil {
+	if err := p.AddText(path.Join(d.scripts(), names.CopyStages), stages.String()); err != nil {
 		return err
 	}
 	if err := addScript("/undo", undo); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/base/archive"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/host/fileop"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // The two commands are those of a copy and an upload, whose input never ends.
@@ -23,7 +24,7 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 	c.Run("exec", "a", "--", "sh", "-c", "mkdir tree; touch tree/kept")
 	var begun strings.Builder
 	p := archive.NewPacker(&begun)
-	must(t, p.AddText("scripts/"+fileop.CopyStages, "./stage\x00"))
+	must(t, p.AddText("scripts/"+names.CopyStages, "./stage\x00"))
 	must(t, p.AddText("stage/big", strings.Repeat("x", 4<<20)))
 	awaitFiles := func(want int) {
 		c.Eventually(func() error {
@@ -44,7 +45,7 @@ func TestARestartRemovesTheDraftsOfWhatItCutsShort(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		rest, end := io.Pipe()
 		for _, e := range []client.Exec{
-			{Args: archive.Delivery("scripts"), Env: []string{fileop.CopyEnv("scripts")}},
+			{Args: archive.Delivery("scripts"), Env: []string{names.CopyEnv("scripts")}},
 			{Args: fileop.Op{Kind: fileop.Write, Path: "upload"}.Args()},
 		} {
 			e.Actor, e.Dir, e.Stdin = "a", "tree", io.MultiReader(strings.NewReader(begun.String()[:1<<20]), rest)

@@ -16,7 +16,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/host/fileop/program"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // maxLinks bounds the links of one listing that are followed, since each takes two calls.
@@ -48,7 +48,7 @@ const (
 // printfFormat returns what makes printf write the bytes that a file call's path stands for. No argument of a command can hold them all.
 func printfFormat(path string) string {
 	var format strings.Builder
-	for _, b := range []byte(program.Unescape(path)) {
+	for _, b := range []byte(names.Unescape(path)) {
 		fmt.Fprintf(&format, `\%03o`, b)
 	}
 	return format.String()

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/host/fileop/program"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // The output of Stat and List is a run of fields, each after its length in four bytes. The first two are the absolute
@@ -57,7 +57,7 @@ func (r *reader) field() []byte {
 func (r *reader) text() string { return strings.ToValidUTF8(string(r.field()), "\uFFFD") }
 
 // name is text for a field by which a caller tells things apart.
-func (r *reader) name() string { return program.Escape(r.field()) }
+func (r *reader) name() string { return names.Escape(r.field()) }
 
 // Parse passes each file in the output of a Stat or List to emit. The actor can make that output what it likes.
 func Parse(output []byte, emit func(*v1.File) error) error {
@@ -66,7 +66,7 @@ func Parse(output []byte, emit func(*v1.File) error) error {
 	if r.garbled || len(asked) > maxRoot {
 		return ErrGarbled
 	}
-	root := program.Escape(asked)
+	root := names.Escape(asked)
 	if !slices.Contains(strings.Split(root, "/"), "..") { // After a link, that leads elsewhere than it seems to.
 		root = path.Clean(root)
 	}

@@ -46,7 +46,7 @@ const (
 // Changes reports whether an operation of this kind changes the actor.
 func (k Kind) Changes() bool { return k != Read && k != Stat && k != List }
 
-// An Op is one operation. Its paths may begin with ~, and are as [program.Escape] gives them.
+// An Op is one operation. Its paths may begin with ~, and are as [names.Escape] gives them.
 type Op struct {
 	Kind Kind
 	Path string

@@ -4,19 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stet-run/stet/internal/host/fileop/names"
 	"github.com/stet-run/stet/internal/host/fileop/program"
 )
-
-const copyVariable = "STET_COPY_RECORD="
-
-// The files in the record of a copy.
-const (
-	CopyStages = program.CopyStages
-	CopyBegun  = program.CopyBegun
-)
-
-// CopyEnv returns the environment entry by which a command says that it is a copy, and where its record is.
-func CopyEnv(record string) string { return copyVariable + program.Escape([]byte(record)) }
 
 // TagEnv returns the environment entry that a change and its [Finisher] share. No other change of the actor may have that tag.
 func TagEnv(tag string) string { return program.TagVariable + "=" + tag }
@@ -24,8 +14,8 @@ func TagEnv(tag string) string { return program.TagVariable + "=" + tag }
 // Finisher returns the operation that finds the record of a command's intent, and completes or discards its change. It lacks its
 // last argument. The result is nil for a command that keeps no record.
 func Finisher(args, env []string) []string {
-	if i := slices.IndexFunc(env, func(entry string) bool { return strings.HasPrefix(entry, copyVariable) }); i >= 0 {
-		return []string{Path, string(finishCopy), env[i][len(copyVariable):]}
+	if i := slices.IndexFunc(env, func(entry string) bool { return strings.HasPrefix(entry, names.CopyVariable) }); i >= 0 {
+		return []string{Path, string(finishCopy), env[i][len(names.CopyVariable):]}
 	}
 	switch {
 	case len(args) != len(Op{}.Args()) || args[0] != Path:

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/stet-run/stet/internal/host/fileop"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 func TestARestartFinishesACopyThatOutlastsItsHangup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set := sleepers(t.Context(), t, t.TempDir())
-		c, err := set.Start(Spec{ID: "copy", Args: []string{"sh"}, Env: []string{fileop.CopyEnv("record")}, Ephemeral: true})
+		c, err := set.Start(Spec{ID: "copy", Args: []string{"sh"}, Env: []string{names.CopyEnv("record")}, Ephemeral: true})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"strconv"
 	"syscall"
+
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // MaxBundle bounds the input of one write of many files, which is held in memory until it has ended.
@@ -58,7 +60,7 @@ func writeEach(fields [][]byte, attributes string, to owner) error {
 	record, name := createBundleRecord()
 	defer syscall.Unlink(name) //nolint:errcheck // It may not exist.
 	for ; len(fields) > 0; fields = fields[2:] {
-		path := Unescape(string(fields[0]))
+		path := names.Unescape(string(fields[0]))
 		if n, _ := syscall.Pwrite(record, []byte(path+"\x00"), 0); n <= len(path) && hasPrefix(attributes, InPlace) {
 			attributes = attributes[len(InPlace):] // Without a record only a rename is safe.
 		}

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"os"
 	"syscall"
+
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // A change that takes several steps is staged first, and then leaves a record of its intent before it touches what the actor sees.
@@ -14,14 +16,6 @@ import (
 // TagVariable names the environment variable with a text that no other change of the actor has. Its records carry that in their
 // names, since a pid is used again. The operation that finishes a change gets the same. It is empty for one of release 7.
 const TagVariable = "STET_TAG"
-
-// These are the files in the record of a copy, which is a directory.
-const (
-	// CopyStages lists the copy's stages, each with a NUL after it. What a stage holds belongs in the directory above it.
-	CopyStages = "stages"
-	// CopyBegun exists from when all has been staged until all has been renamed.
-	CopyBegun = "begun"
-)
 
 // The kinds of record that lie beside a draft.
 const (
@@ -104,8 +98,8 @@ func (p interrupted) finishMany() (err error) {
 
 // finishCopy renames the rest of a copy that had begun to rename, and removes its stages and its record.
 func (p interrupted) finishCopy(record string) (err error) {
-	_, notBegun := find(syscall.Lstat, record+"/"+CopyBegun)
-	for _, stage := range readRecord(record + "/" + CopyStages) {
+	_, notBegun := find(syscall.Lstat, record+"/"+names.CopyBegun)
+	for _, stage := range readRecord(record + "/" + names.CopyStages) {
 		if p.last && notBegun == nil {
 			err = cmp.Or(err, emptyStage(stage))
 		}

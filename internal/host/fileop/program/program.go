@@ -12,6 +12,8 @@ import (
 	"os"
 	"strconv"
 	"syscall"
+
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // Path stands for the program in a command. No file can have it.
@@ -100,7 +102,7 @@ func finish(kind, path, arg string) error {
 
 // expand returns the bytes that a caller's path stands for, with the user's home in place of a leading ~.
 func expand(path string) (string, error) {
-	path = Unescape(path)
+	path = names.Unescape(path)
 	if path != "~" && !hasPrefix(path, "~/") {
 		return path, nil
 	}

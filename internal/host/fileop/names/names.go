@@ -1,4 +1,6 @@
-package program
+// Package names has the texts that the program of package fileop shares with its callers, which may run on any system.
+// Like that program, it must import neither reflect nor strings.
+package names
 
 import "unicode/utf8"
 
