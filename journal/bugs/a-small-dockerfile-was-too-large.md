@@ -8,4 +8,4 @@
 
 **Fix.** It multiplies only where a pattern or a replacement may name a variable.
 
-**Test.** `TestAReplacementBesidePlainUsesIsPlanned`.
+**Tests.** `TestAReplacementBesidePlainUsesIsPlanned` and `TestAPatternBesideManyPlainUsesIsPlanned`.

@@ -6,6 +6,6 @@
 
 **Cause.** Package `tar` returns names, links and attributes as parts of one string for the whole header. The index counted the parts, and kept the whole.
 
-**Fix.** It clones them.
+**Fix.** It clones them, and so does the reader of images' archives.
 
 **Test.** `TestAnIndexKeepsNoHeaderAlive`.

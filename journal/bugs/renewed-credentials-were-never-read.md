@@ -8,4 +8,6 @@
 
 **Fix.** The chain is loaded again when the service refuses its credentials, once a second at most. The refused request is repeated as after any failure.
 
+**A gap in the first fix.** A tester renewed the file through a shell, which leaves it empty for a moment. The chain then fell to its next source for good. So it is also loaded again when it has no credentials, and after `AccessDenied`.
+
 **Test.** `TestARenewedFileOfCredentialsIsReadOnceTheOldOnesAreRefused`.

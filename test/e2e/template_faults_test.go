@@ -183,6 +183,9 @@ func TestATemplatesCommandsRunWhereTheyAreMeantTo(t *testing.T) {
 		c.Run("run", "--name", "job", "--template", "server", "--env", "STUCK=1", "--", "sh", "-c", "echo 42")
 		expectOutput(t, c, "42\n", "logs", "job")
 	})
+	t.Run("a job may end before a test of readiness alone", func(t *testing.T) {
+		mustBuild(t, c.In(t), &v1.BuildRequest{Template: "brief", Dockerfile: []byte(from + "CMD exit 3"), Ready: "sleep 60"})
+	})
 	t.Run("a test of readiness alone sees the image's command", func(t *testing.T) {
 		c := c.In(t)
 		mustBuild(t, c, &v1.BuildRequest{Template: "own", Dockerfile: []byte(from + "CMD : >/up; sleep infinity")})

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/panics"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/recipe"
 	"github.com/stet-run/stet/internal/host/layer"
 )
@@ -65,7 +66,12 @@ func (b *builder) tryStart(ctx context.Context, image string, disk int64, config
 	if err := b.launch(ctx, image, disk, len(config.Start) == 0); err != nil {
 		return err
 	}
-	return b.Start(ctx, actorName(b.request.RequestId), config)
+	name := actorName(b.request.RequestId)
+	err := b.Start(ctx, name, config)
+	if len(config.Start) == 0 && b.viewOf(ctx, name).State == placement.StateExited { // A job may end first, or need what only a run gives it.
+		return nil
+	}
+	return err
 }
 
 // dismiss removes the build's actor, if it may have one.

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/caller"
 	"github.com/stet-run/stet/internal/control/leader"
+	"github.com/stet-run/stet/internal/control/placement"
 )
 
 const (
@@ -31,13 +32,10 @@ var errNotReady = errors.New("it is not ready")
 // passingCodes are those of an outage of the store, or of a failover. Neither is a reason to give an actor up.
 var passingCodes = []connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeAborted}
 
-// epochOf returns that of one of the caller's actors, or 0 if there is none.
-func (s *Service) epochOf(ctx context.Context, actor string) (epoch uint64) {
-	s.config.Term.Read(func(state leader.State) {
-		v, _ := state.Named(spec.Qualify(caller.Tenant(ctx), actor))
-		epoch = v.Epoch
-	})
-	return epoch
+// viewOf returns that of one of the caller's actors, or the zero value if there is none.
+func (s *Service) viewOf(ctx context.Context, actor string) (v placement.View) {
+	s.config.Term.Read(func(state leader.State) { v, _ = state.Named(spec.Qualify(caller.Tenant(ctx), actor)) })
+	return v
 }
 
 // Start runs a template's start command in a new actor, as the caller, and returns once that is ready and saved. It may be repeated.
@@ -78,9 +76,9 @@ func (s *Service) Start(ctx context.Context, actor string, config spec.ImageConf
 	}
 	// Each round repeats the start, which runs it again only if a failover has undone it. A round counts only if one instance has served all of it.
 	err := retry.Do(ctx, 10*time.Millisecond, 100*time.Millisecond, func() error {
-		epoch := s.epochOf(ctx, actor)
+		epoch := s.viewOf(ctx, actor).Epoch
 		err := round()
-		if errors.Is(err, errNotReady) || slices.Contains(passingCodes, connect.CodeOf(err)) || s.epochOf(ctx, actor) > epoch {
+		if errors.Is(err, errNotReady) || slices.Contains(passingCodes, connect.CodeOf(err)) || s.viewOf(ctx, actor).Epoch > epoch {
 			return errNotReady
 		}
 		return retry.Stop(err)

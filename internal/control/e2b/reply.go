@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/request"
 )
 
 // maxBody bounds the body of a call about sandboxes.
@@ -125,6 +126,9 @@ func decode(r *http.Request, v any) error {
 	data, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	if err != nil || len(data) > maxBody {
 		return invalid("the body is cut off or too long: send at most %d bytes", maxBody)
+	}
+	if err := request.CheckJSON(data); err != nil {
+		return invalid("%v", err)
 	}
 	return decodeOptions(data, v)
 }

@@ -58,10 +58,10 @@ func (d *dockerfile) expander(env []string, raw bool) instructions.SingleWordExp
 	lex, variables := shell.NewLex(d.escape), shell.EnvsFromSlice(env)
 	lex.SkipProcessQuotes = raw
 	return func(word string) (_ string, err error) {
-		m := &meteredEnv{EnvGetter: variables, budget: &d.budget, size: len(word), operand: len(word), depth: nesting(word), operators: map[string]string{}}
+		m := &meteredEnv{EnvGetter: variables, budget: &d.budget, size: len(word), depth: nesting(word), operators: map[string]string{}}
 		for _, use := range patternUse.FindAllStringSubmatch(word, -1) {
 			m.operators[use[1]] = max(m.operators[use[1]], use[2]) // The greatest is "//".
-			m.operandGrows = m.operandGrows || use[3] == ""
+			m.operand, m.operandGrows = max(m.operand, len(use[0])), m.operandGrows || use[3] == ""
 		}
 		if err := d.spend(0, len(word)*m.depth*workPerLevel); err != nil {
 			return "", err
@@ -95,15 +95,16 @@ type meteredEnv struct {
 func (m *meteredEnv) Get(name string) (string, bool) {
 	value, set := m.EnvGetter.Get(name)
 	growth, work := len(value), 0
+	if m.operandGrows {
+		m.operand = m.size
+	}
 	if m.operators[name] != "" {
 		work = (len(value) + workPerPattern) * m.operand
 	}
 	if m.operators[name] == "//" {
 		growth = (len(value) + 1) * m.operand
 	}
-	if m.size += growth; m.operandGrows {
-		m.operand = m.size
-	}
+	m.size += growth
 	if m.size > maxPlanned || m.budget.spend(0, work+growth*(m.depth+1)*workPerLevel) != nil {
 		m.exhausted = true
 		panic(errTooLarge)

@@ -71,3 +71,8 @@ func TestStepsCannotCostMuch(t *testing.T) {
 func TestAReplacementBesidePlainUsesIsPlanned(t *testing.T) {
 	must(plan("FROM a\nARG B=feature/add-login-page-for-the-admin-area\n" + `ENV INFO="branch=${B} tag=${B//\//-} log=/var/log/${B} cache=/cache/${B}"`))
 }
+
+func TestAPatternBesideManyPlainUsesIsPlanned(t *testing.T) {
+	must(plan("FROM a\nARG V=1.22.3\nCOPY <<END /c\nminor=${V%.*}\n" + repeated("package-number-%d-of-the-product==${V}  # pinned to the release\n", 120) + "END"))
+	must(plan("FROM a\nARG M=\"" + strings.Repeat("module ", 30) + "\"\n" + `ENV NOTE="modules: ${M// /,} (${M}) ${M// /:}"`))
+}

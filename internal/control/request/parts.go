@@ -30,6 +30,14 @@ func checkParts(data []byte, m proto.Message, count func([]byte, protoreflect.Me
 	return nil
 }
 
+// CheckJSON is that check for a body which is not decoded by [Codecs].
+func CheckJSON(data []byte) error {
+	if jsonParts(data, nil) > maxParts {
+		return errTooManyParts
+	}
+	return nil
+}
+
 // binaryParts counts up to the first fault in the encoding, at which decoding fails too. No request's type contains itself.
 func binaryParts(data []byte, kind protoreflect.MessageDescriptor) (parts int) {
 	for len(data) > 0 && parts <= maxParts {

@@ -57,13 +57,14 @@ func OpenArchive(archive *io.SectionReader) (*Image, error) {
 			return nil, errors.New("the archive has too many files, or too long names, for that of an image")
 		}
 		offset, _ := archive.Seek(0, io.SeekCurrent) // It cannot fail.
-		switch name := path.Clean(h.Name); h.Typeflag {
+		name, size := strings.Clone(path.Clean(h.Name)), h.Size // Neither h nor any part of it is kept, as it may have a megabyte.
+		switch h.Typeflag {
 		case tar.TypeReg:
-			blobs[name] = blob{h.Size, func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(archive, offset, h.Size)), nil }}
+			blobs[name] = blob{size, func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(archive, offset, size)), nil }}
 		case tar.TypeSymlink: // Docker links a layer that comes twice.
 			links[name] = path.Join(path.Dir(name), h.Linkname)
 		case tar.TypeLink:
-			links[name] = path.Clean(h.Linkname)
+			links[name] = strings.Clone(path.Clean(h.Linkname))
 		}
 	}
 	return files(func(name string) (blob, error) {

@@ -15,11 +15,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// staleCodes are how S3 refuses credentials that have ended or been replaced.
-var staleCodes = []string{"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch"}
+// staleCodes are how S3 refuses credentials that have ended or been replaced, or that stood in for a file which was being written.
+var staleCodes = []string{"AccessDenied", "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch"}
 
 // A chain is the AWS SDK's default credentials. That takes a file's keys as lasting, and a session's as good until their stated end.
-// So it is loaded anew when the service refuses them. Goroutines may share it.
+// So it is loaded anew when it has none, or the service refuses them. Goroutines may share it.
 type chain struct {
 	region    string
 	loaded    atomic.Pointer[aws.Config]
@@ -45,12 +45,22 @@ func (c *chain) load() error {
 
 // Retrieve implements [aws.CredentialsProvider].
 func (c *chain) Retrieve(ctx context.Context) (aws.Credentials, error) {
-	return c.loaded.Load().Credentials.Retrieve(ctx)
+	found, err := c.loaded.Load().Credentials.Retrieve(ctx)
+	if err != nil {
+		c.reload()
+	}
+	return found, err
+}
+
+func (c *chain) reload() {
+	if c.reloading.Allow() {
+		_ = c.load() // The failure that has led here is reported, and the next one tries again.
+	}
 }
 
 // observe takes the result of a request.
 func (c *chain) observe(err error) {
-	if refusal, ok := errors.AsType[smithy.APIError](err); ok && slices.Contains(staleCodes, refusal.ErrorCode()) && c.reloading.Allow() {
-		_ = c.load() // The refusal is reported, and the next one tries again.
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && slices.Contains(staleCodes, refusal.ErrorCode()) {
+		c.reload()
 	}
 }

@@ -177,6 +177,17 @@ func TestARenewedFileOfCredentialsIsReadOnceTheOldOnesAreRefused(t *testing.T) {
 	if err := errors.Join(remove(t.Context()), renew("second"), blob.Retry(t.Context(), 0, remove)); err != nil {
 		t.Error(err)
 	}
+	// A shell empties the file before the tool that renews it has anything to write.
+	if err = os.WriteFile(file, nil, 0o600); err == nil {
+		s, err = blob.NewS3(blob.Config{Endpoints: []string{service.URL}, Bucket: "b"})
+	}
+	if err := errors.Join(err, renew("third")); err != nil {
+		t.Fatal(err)
+	}
+	_ = remove(t.Context()) // It may find no credentials.
+	if err := remove(t.Context()); err != nil {
+		t.Errorf("after an empty file: %v", err)
+	}
 }
 
 func TestCredentialsComeFromTheChain(t *testing.T) {
