@@ -40,16 +40,53 @@ func NewRegistrar(view *View, keys Catalog, awayAfter time.Duration) *Registrar 
 	return &Registrar{local: view.local, view: view, catalog: keys, awayAfter: awayAfter}
 }
 
-// ServeRemove has a member hand over its replicas and leave.
+// ServeRemove has a member hand over its replicas and leave, unless the others lack the room.
 func (reg *Registrar) ServeRemove(ctx context.Context, name string) (struct{}, error) {
 	return struct{}{}, reg.Amend(ctx, func(r *roster.Roster) (*roster.Roster, error) {
 		m, ok := r.ByName(name)
 		if !ok {
 			return nil, fmt.Errorf("the store has no member called %q", name)
 		}
+		moves := !m.Leaving && !m.Away
 		m.Leaving = true
-		return r.With(m)
+		next, err := r.With(m)
+		if err != nil || !moves {
+			return next, err
+		}
+		if err := reg.view.checkRoomWithout(next, m); err != nil {
+			return nil, err
+		}
+		return next, nil
 	})
+}
+
+// checkRoomWithout fails if the members that hold groups in next, by what they have last told, cannot hold the leaver's copies too.
+// They would fill up trying, and then take no checkpoint.
+func (v *View) checkRoomWithout(next *roster.Roster, leaver roster.Member) error {
+	const mib = 1 << 20
+	moving := func(f Fill) int64 { return max(0, f.Used-f.Apart) }
+	copies := moving(v.FillOf(leaver.ID))
+	var sizes []int64
+	for _, m := range next.Members {
+		if m.Leaving || m.Away {
+			continue
+		}
+		f := v.FillOf(m.ID)
+		if f.Used == 0 {
+			return nil // It has not told its room.
+		}
+		copies += moving(f)
+		sizes = append(sizes, moving(f)+max(0, f.Free))
+	}
+	each := copies / roster.Copies
+	lacking := each * roster.Copies
+	for _, size := range sizes {
+		lacking -= min(size, each) // No node holds two copies of a group.
+	}
+	if lacking > 0 {
+		return fmt.Errorf("the other store nodes lack %d MiB for the copies of %s: add a node or remove data first", (lacking+mib-1)/mib, leaver.Name)
+	}
+	return nil
 }
 
 // Read adopts the committed roster, and returns it with the condition for replacing it.
