@@ -217,6 +217,22 @@ func TestAStoreMakesRoomForTheWorkersOnItsDisk(t *testing.T) {
 	}
 }
 
+func TestAStoreTellsTheWorkersOnItsDiskOfItsReserve(t *testing.T) {
+	t.Parallel()
+	c, shared := newCluster(t, 3, onDisk), t.TempDir()
+	for i, n := range c.nodes {
+		n.cfg.SharedDisk = shared
+		c.start(i)
+	}
+	worker := must(room.OpenNeighbours(shared, "worker", c.nodes[0].cfg.Dir))
+	c.eventually("publish", func() error {
+		if accounts := worker.Accounts(); len(accounts) == 0 || accounts[0].Reserved < blobdir.Reserve {
+			return fmt.Errorf("the accounts are %v", accounts)
+		}
+		return nil
+	})
+}
+
 func TestAnEmptyNodeTakesLittleRoom(t *testing.T) {
 	t.Parallel()
 	var taken int64

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/member"
 	"github.com/stet-run/stet/internal/store/replicator"
 )
@@ -39,6 +41,7 @@ func (n *node) upkeep() {
 	every(often, n.registrar.Dismiss)
 	every(often, func() { n.registrar.Split(n.env.seats) })
 	every(often, func() { n.data.MeasureRoom(n.neighbours.Accounts()) })
+	every(2*time.Second, n.publishReserve)
 	every(often, n.rebuild.CloseIfAsked)
 	every(time.Second, n.data.Compact)
 	every(5*time.Second, n.data.Shed)
@@ -56,6 +59,12 @@ func (n *node) upkeep() {
 	every(time.Hour, n.data.ExpireUploads)
 	wg.Wait()
 	n.view.KeepAge()
+}
+
+// publishReserve tells the workers that share the node's disk what their largest volume must leave.
+func (n *node) publishReserve() {
+	reserve := blobdir.ReserveFor(n.view.FillOf(n.local.Self.ID).Used)
+	_ = n.neighbours.Publish(room.StoreAccount(reserve)) // They then go by their own accounts.
 }
 
 func (n *node) dropAside() {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,10 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// accountLife is how long an account counts after its worker last wrote it. A running worker writes at least every 2 s.
+// accountLife is how long an account counts after its node last wrote it. A running node writes at least every 2 s.
 const accountLife = 5 * time.Second
 
-// An Account is what one worker has of its disk.
+// An Account is what one node has of its disk.
 type Account struct {
 	Device  uint64
 	Volumes []Volume
@@ -23,12 +24,17 @@ type Account struct {
 	Copies []int64
 	// Spare is the room for further volumes, once all workers have given up their copies.
 	Spare int64
+	// Reserved is a store node's [Disk.Reserved].
+	Reserved int64 `json:",omitempty"`
 
 	written time.Time
 }
 
-// Neighbours are the nodes that may share a disk, as those of a local cluster do. Each worker keeps its [Account] in a file of one directory.
-// A nil *Neighbours has none. One goroutine at a time may use it.
+// StoreAccount returns the account of a store node with that reserve. It never lacks room for volumes, so no other store node sheds history for it.
+func StoreAccount(reserve int64) Account { return Account{Spare: math.MaxInt64, Reserved: reserve} }
+
+// Neighbours are the nodes that may share a disk, as those of a local cluster do. Each keeps its [Account] in a file of one directory.
+// A nil *Neighbours has none. One goroutine at a time may call each method.
 type Neighbours struct {
 	dir, self string
 	device    uint64
@@ -59,7 +65,7 @@ func (n *Neighbours) Publish(a Account) error {
 	return errors.Join(json.NewEncoder(f).Encode(a), f.Close())
 }
 
-// Accounts returns those of the other running workers on the node's disk.
+// Accounts returns those of the other running nodes on the node's disk.
 func (n *Neighbours) Accounts() []Account {
 	if n == nil {
 		return nil

@@ -13,13 +13,17 @@ import (
 )
 
 // A Disk is the size and free space of a file system, in bytes.
-type Disk struct{ Size, Free int64 }
+type Disk struct {
+	Size, Free int64
+	// Reserved is the free space that a store node on the same disk needs to save anything.
+	Reserved int64
+}
 
 // Of returns the disk that holds path. One that cannot say has no room.
 func Of(path string) Disk {
 	var st unix.Statfs_t
 	_ = unix.Statfs(path, &st)
-	return Disk{int64(st.Blocks) * st.Bsize, int64(st.Bavail) * st.Bsize}
+	return Disk{Size: int64(st.Blocks) * st.Bsize, Free: int64(st.Bavail) * st.Bsize}
 }
 
 // Floor is the free space that nothing takes which can do without.
@@ -53,7 +57,7 @@ func (d Disk) weigh(volumes []Volume) (kept, largest int64) {
 	for _, v := range volumes {
 		ours, largest = ours+v.Held, max(largest, v.Held+v.Owed)
 	}
-	return min(ours/4, mostKept), largest
+	return d.Reserved + min(max(0, ours-d.Reserved)/4, mostKept), largest
 }
 
 // CheckSpill is like Check for an actor's spill that has so many bytes. A small one may
@@ -77,7 +81,10 @@ func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
 }
 
 // Without returns the disk as it will be once so many bytes have been removed.
-func (d Disk) Without(bytes int64) Disk { return Disk{d.Size, d.Free + bytes} }
+func (d Disk) Without(bytes int64) Disk {
+	d.Free += bytes
+	return d
+}
 
 // ShareBefore is like Share while so many bytes are about to be removed, which may take long or fail.
 // Volumes are lent those only out of the first half of what the largest must leave, and spare has none of them.

@@ -10,7 +10,7 @@ func TestTheLargestGoesWithoutFirst(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		size := int64(512<<20) << r.IntN(12)
-		d, volumes := Disk{size, size}, make([]Volume, 2+r.IntN(8))
+		d, volumes := Disk{Size: size, Free: size}, make([]Volume, 2+r.IntN(8))
 		volumes[0].Held = 1 << 20
 		for grew := true; grew; {
 			grew = false
@@ -39,7 +39,7 @@ func TestTheLargestGoesWithoutFirst(t *testing.T) {
 
 func TestALargeSpillLeavesRoomForASmallOneAndForVolumes(t *testing.T) {
 	const step = 32 << 20
-	d, volumes := Disk{4 << 30, 4 << 30}, []Volume{{Held: 8 << 20}, {Held: 64 << 20}}
+	d, volumes := Disk{Size: 4 << 30, Free: 4 << 30}, []Volume{{Held: 8 << 20}, {Held: 64 << 20}}
 	fill := func(most int64) (has int64) {
 		for ; has < most && d.CheckSpill(volumes, has, step) == nil; d.Free -= step {
 			has += step

@@ -10,8 +10,9 @@ package capacity
 // actors, mirrors, busy actors' packs and those that forks share, and last the cuts that the store lacks. An image in use stays, as does a cut that a
 // takeover needs. Nodes with the same shared-disk count each other's volumes and copies, and a store node among them gives up
 // history once less is spare than three times what it holds. That takes some seconds. The largest volume's writes fail with
-// ENOSPC while a quarter of the room, at most 16 GiB, is left for smaller ones. The actor's last_error and events say so, and
-// it can still be saved and moved. Placement passes over a worker that lacks room for an actor's files. A resume or failover
+// ENOSPC while a quarter of the room, at most 16 GiB, is left for smaller ones, beyond the reserve of such a store node.
+// The actor's last_error and events say so, and it can still be saved and moved.
+// Placement passes over a worker that lacks room for an actor's files. A resume or failover
 // may use five sixths of that quarter, and otherwise waits. What an actor sets aside with fallocate counts against its own
 // share. A write there, or over a file of its image, cannot be refused: once under half of that quarter is left, a volume may
 // grow by half of the rest. Shortly before the largest volume is refused, volumes stop keeping the image blocks that they read.

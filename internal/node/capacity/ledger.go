@@ -96,11 +96,12 @@ func (l *Ledger) Look() (vacant int64) {
 	}
 	var pinned int64
 	b.own, pinned = l.measure(tight)
+	disk := room.Of(l.dir)
 	for _, a := range l.neighbours.Accounts() {
 		b.volumes = append(b.volumes, a.Volumes...)
 		b.others.add(a.Copies)
+		disk.Reserved = max(disk.Reserved, a.Reserved)
 	}
-	disk := room.Of(l.dir)
 	cleared := disk.Without(b.copies())
 	var more []int64
 	more, b.spare = cleared.ShareBefore(b.volumes, b.own[Spool]+b.others[Spool])

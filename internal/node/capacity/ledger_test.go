@@ -226,3 +226,23 @@ func TestASmallSpoolStaysBesideALargeOne(t *testing.T) {
 		r.expect("small", l)
 	})
 }
+
+func TestTheLargestVolumeLeavesTheReserveOfAStoreOnItsDisk(t *testing.T) {
+	accounts := t.TempDir()
+	onSmallDisk(t, func(r rig) {
+		store, err := room.OpenNeighbours(accounts, "store", r.dir)
+		must(r.T, err)
+		worker, err := room.OpenNeighbours(accounts, "worker", r.dir)
+		must(r.T, err)
+		l := New(r.dir, worker)
+		v, share := r.join(l)
+		v.used = mib
+		for _, step := range []struct{ reserve, left int64 }{{0, 47}, {8, 41}, {40, 17}} {
+			must(r.T, store.Publish(room.StoreAccount(step.reserve*mib)))
+			must(r.T, os.Chtimes(filepath.Join(accounts, "store"), time.Now(), time.Now())) // The test has a clock of its own.
+			if l.Look(); left(share) != step.left {
+				r.Errorf("beside a reserve of %d MiB a volume may grow by %d, not %d", step.reserve, left(share), step.left)
+			}
+		}
+	})
+}

@@ -47,13 +47,14 @@ func (s *Dir) Room() (used, free int64, _ error) {
 	promised := s.promised.Load() // First, so that bytes which reach the disk meanwhile are not missed.
 	usage, err := s.fs.GetDiskUsage(s.dir)
 	used = s.Used()
-	return used, int64(usage.AvailBytes) - reserve(used) - promised, err
+	return used, int64(usage.AvailBytes) - ReserveFor(used) - promised, err
 }
 
-func reserve(used int64) int64 { return Reserve + used/100 }
+// ReserveFor returns the whole reserve of a directory whose blobs take so many bytes.
+func ReserveFor(used int64) int64 { return Reserve + used/100 }
 
 // Swamped reports whether a result of [Dir.Room] lies far deeper in the reserve than blobs may go, as when something else fills the disk.
-func Swamped(used, free int64) bool { return free < -reserve(used)*3/4 }
+func Swamped(used, free int64) bool { return free < -ReserveFor(used)*3/4 }
 
 // Takes reports whether there is room to upload a blob of this size.
 func (s *Dir) Takes(size int64) bool { return s.fits(size, Upload) == nil }
@@ -66,9 +67,9 @@ func (s *Dir) fits(size int64, why Purpose) error {
 	case why.Leave > 0 && free >= 0 && free-size < why.Leave:
 		return catalog.ErrSpokenFor
 	case why.eighths > 0:
-		free += reserve(used) / 8 * why.eighths
+		free += ReserveFor(used) / 8 * why.eighths
 	case size < Small && !why.part:
-		free += reserve(used) / 4
+		free += ReserveFor(used) / 4
 	}
 	if free <= size {
 		return catalog.ErrFull
