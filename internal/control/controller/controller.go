@@ -191,6 +191,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			unframed.Reply(request.Conn(r.Context()), r, func() { handler.ServeHTTP(w, r) })
 		})))
+		api.HTTP2.MaxReadFrameSize = uploadFrame
 		api.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return request.NoteConnection(ctx, c) }
 		api.ConnState = fair.Connections(fair.OpenFiles() * 3 / 4)
 		defer context.AfterFunc(running, func() { unframed.Abort(); api.Close() })()
@@ -210,6 +211,10 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	group.Go(func() error { return link.Announce(running, config.Advertise, keys.IDs()) })
 	return unlessDone(ctx, group.Wait())
 }
+
+// uploadFrame bounds a client's frames of HTTP/2. Only a whole frame earns a window update, and a client that
+// hears nothing for 2 s sends a ping, which waits behind its upload. So one frame must cross a slow link sooner.
+const uploadFrame = 32 << 10
 
 func unlessDone(ctx context.Context, err error) error {
 	if ctx.Err() != nil {

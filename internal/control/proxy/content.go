@@ -30,6 +30,9 @@ const (
 	writeChunk = 1 << 20
 )
 
+// errBrokeOff names both causes, as a command that was called off does not say why.
+var errBrokeOff = errors.New("the write broke off, as when a connection fails or the actor goes back to an earlier state: repeat it")
+
 // serveContent reads or writes a file as an HTTP body.
 func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
@@ -149,7 +152,7 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, query url.Values,
 			go s.callOff(req.Name)
 		}
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == fileop.ExitCalledOff || undone {
-			return connect.NewError(connect.CodeUnavailable, errUndone)
+			return connect.NewError(connect.CodeUnavailable, errBrokeOff)
 		}
 		return s.writeOutcome(exit, err)
 	}
