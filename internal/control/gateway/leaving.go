@@ -25,6 +25,8 @@ type clientSocket struct {
 	frames    atomic.Pointer[frameWriter]
 	begin     sync.Once
 	cleartext *frameWriter
+	// lingers, if set, reports whether it has taken over the closing.
+	lingers func() bool
 
 	mu sync.Mutex
 	// unanswered says that nothing has been written since the request, and ahead that the next byte has been.
@@ -55,6 +57,13 @@ func (s *clientSocket) Write(p []byte) (int, error) {
 	s.mu.Unlock()
 	n, err := s.Socket.Write(p[skipped:])
 	return skipped + n, err
+}
+
+func (s *clientSocket) Close() error {
+	if s.lingers != nil && s.lingers() {
+		return nil
+	}
+	return s.Socket.Close()
 }
 
 // sendAhead reports false if the reply has begun.

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -35,6 +39,12 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		}
 	}
 	resetClients := trackClients(server)
+	track := server.ConnContext
+	server.ConnContext = func(base context.Context, conn net.Conn) context.Context {
+		s := socketOf(conn)
+		s.lingers = sync.OnceValue(func() bool { return ctx.Err() != nil && g.linger(s) })
+		return track(base, conn)
+	}
 	g.share(server, fair.OpenFiles())
 	server.Handler = &e2bHosts{gateway: g, next: server.Handler, asking: fair.Places{Total: maxOpening}}
 	defer server.Close()
@@ -57,6 +67,27 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		resetClients() // The server would close them in good order, which is how a whole reply of HTTP/1.0 ends.
 	}
 	return nil
+}
+
+// goodbye bounds the bytes with which a server ends a connection of HTTP/2 under TLS. Nobody waits for those, since an idle client may have vanished.
+const goodbye = 128
+
+// linger keeps a stopping gateway until a client of HTTP/2 has acknowledged its replies, and reports whether that is needed.
+// A closed socket would answer the client's next window update with a reset, and drop what it has yet to send.
+func (g *gateway) linger(s *clientSocket) bool {
+	if s.frames.Load() == nil || s.Queued(unix.SIOCOUTQ) <= goodbye {
+		return false
+	}
+	g.busy.Add(1)
+	_ = s.SetDeadline(time.Time{})                       // TLS sets one when it closes.
+	go func() { _, _ = io.Copy(io.Discard, s.Socket) }() // Finish meets a failure too.
+	go func() {
+		defer g.busy.Add(-1)
+		defer s.Socket.Close()
+		defer context.AfterFunc(g.ctx, func() { tunnel.Abort(s) })()
+		_ = s.Finish() // It fails only if the client is gone or the time is up.
+	}()
+	return true
 }
 
 // outlast keeps a gateway that is stopping until the actor has ended a line that carries uploads.
