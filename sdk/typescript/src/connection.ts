@@ -17,7 +17,8 @@ const patience = 30_000;
 /** Every controller's certificate has this name, whatever its address. */
 const servername = "controller.stet";
 const endOfStream = 2;
-const pieceSize = 1 << 20;
+/** An upload shows progress once for each piece. */
+const pieceSize = 256 << 10;
 /** A connection remembers the IDs of so many sandboxes' actors. */
 const knownActors = 1 << 14;
 
@@ -99,7 +100,8 @@ export class Connection {
   private async probe(at: Address): Promise<void> {
     const socket = connect({ ...at, secureContext: this.secureContext, servername });
     try {
-      await once(socket, "secureConnect", { signal: AbortSignal.timeout(silence) });
+      // Each round trip has its own time, as both wait in the queue that an upload fills.
+      for (const step of ["connect", "secureConnect"]) await once(socket, step, { signal: AbortSignal.timeout(silence) });
     } finally {
       socket.destroy();
     }
@@ -127,11 +129,20 @@ export class Connection {
     const streamed = body !== undefined && Symbol.asyncIterator in body;
     const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, ...(streamed ? {} : { "Content-Length": body?.length ?? 0 }) };
     const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
+    let moves = 0;
+    const moved = (): void => {
+      moves++;
+      watch.refresh();
+    };
     const watch = setInterval(() => {
-      const dead = (): void => void sent.destroy(new Error("it does not answer"));
+      const before = moves;
+      const dead = (): void => {
+        if (moves === before) sent.destroy(new Error("it does not answer"));
+      };
       if ((sent.socket as TLSSocket | null)?.authorized) this.probe(at).catch(dead);
       else dead();
     }, silence);
+    sent.on("drain", moved);
     sent.on("error", () => undefined); // Once there is a reply, reading it fails too.
     try {
       if (call) {
@@ -158,7 +169,7 @@ export class Connection {
       }
       if (reply.statusCode !== 200) throw refusal(reply.statusCode, await collect(reply));
       for await (const piece of reply) {
-        watch.refresh();
+        moved();
         yield piece as Buffer;
       }
     } catch (cause) {
@@ -167,6 +178,7 @@ export class Connection {
       this.first = (index + 1) % this.addresses.length;
       throw cause instanceof SandboxError ? cause : failure("unavailable", `no answer from ${at.host}:${String(at.port)}: ${String(cause)}`);
     } finally {
+      sent.off("drain", moved);
       clearInterval(watch);
       if (!sent.writableFinished) sent.destroy(); // The answer has come before the body was sent.
     }
