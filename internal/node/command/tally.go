@@ -57,13 +57,15 @@ type tally struct {
 	Now   standing
 	// Restores are oldest first.
 	Restores []restore
+	// stamped is the last start time that was given out. No cut has it, as one may come before its command is in the set.
+	stamped int64
 }
 
 // A standing is how far the commands have come at an instant.
 type standing struct {
 	// Effects counts, modulo noCount, the commands that have ended, been removed, or begun in the background. Reads of files are none.
 	Effects int64
-	// Started is the newest start time. Each is later than those before, whatever the clocks say.
+	// Started is the newest start time of a command that the set has had. Each is later than those before, whatever the clocks say.
 	Started int64
 }
 
@@ -91,12 +93,12 @@ func (t *tally) count(i Info) {
 
 // stamp returns the start time of a new command. The start of one in the background is itself an effect, which a cut without it lacks.
 func (t *tally) stamp(now time.Time, background bool) int64 {
-	tick, count := max(now.UnixNano()/startTick, t.Now.Started/startTick+1), t.Now.Effects
+	tick, count := max(now.UnixNano()/startTick, max(t.Now.Started, t.stamped)/startTick+1), t.Now.Effects
 	if background {
 		count = noCount
 	}
-	t.Now.Started = tick*startTick + count
-	return t.Now.Started
+	t.stamped = tick*startTick + count
+	return t.stamped
 }
 
 // judge returns why a command that the set lacks must not start again, or nil.
@@ -141,9 +143,9 @@ func (t *tally) forget() {
 	t.Now.Effects, t.Restores = rand.Int64N(noCount), nil
 }
 
-// encode returns the tally's one page, or nil for an actor that has had no command.
+// encode returns the tally's one page, or nil while its standing is that of a new actor.
 func (t *tally) encode() []byte {
-	if t.Now.Started == 0 {
+	if t.Now == (standing{}) {
 		return nil
 	}
 	data, _ := cbor.Marshal(t) // It has only numbers, and fits.

@@ -106,3 +106,35 @@ func TestACutAfterAFailedOneHasTheTallyAgain(t *testing.T) {
 		set.Settle(cut.committed)
 	}
 }
+
+func TestACutDuringAStartDoesNotClaimTheCommand(t *testing.T) {
+	first := sleepers(t.Context(), t, t.TempDir())
+	start(t, first, "held", false)
+	var cut []byte
+	spawn := first.config.Spawn
+	first.config.Spawn = func(ctx context.Context, spec Spec) (Process, error) {
+		cut = first.tally.encode()
+		return spawn(ctx, spec)
+	}
+	undone := start(t, first, "undone", false)
+	again := Again{Seen: 1, Started: undone.Started, FailedOver: true, Durable: true}
+	if err := restored(t, cut, 2).tally.judge(again); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheCountOfARestartedWorkerIsSavedBeforeItsFirstCommand(t *testing.T) {
+	first := sleepers(t.Context(), t, t.TempDir())
+	if err := first.Recover(); err != nil {
+		t.Fatal(err)
+	}
+	second := sleepers(t.Context(), t, t.TempDir())
+	second.tally.begin(2)
+	if cut := first.tally.encode(); cut != nil {
+		second = restored(t, cut, 2)
+	}
+	undone := start(t, first, "undone", false)
+	if err := second.tally.judge(Again{Seen: 1, Started: undone.Started, FailedOver: true}); err != nil {
+		t.Error(err)
+	}
+}
