@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -130,5 +131,19 @@ func TestABulkUploadTakesOwnersAsACommandDoesAndOnlyAbsolutePaths(t *testing.T) 
 	_, err := h.run(Op{WriteMany, ".", ""}, bundleOf(h.dir+"/f", "", "relative", ""))
 	if left := h.sh("ls -A"); err == nil || left != "" {
 		t.Errorf("a relative path gives %v, and leaves %q", err, left)
+	}
+}
+
+func TestAWriteToAnothersFileInAStickyDirectoryLeavesNoRecord(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root to act as another user")
+	}
+	h := newHome(t)
+	h.sh("echo old >f; chmod 666 f; chmod 1777 .; chmod 711 ..")
+	cmd := h.command(Op{Write, "f", InPlace}, "new\n")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 54321, Gid: 54321}}
+	must(t, cmd.Run())
+	if got := h.sh("cat f; ls -A"); got != "new f" {
+		t.Errorf("it leaves %q", got)
 	}
 }

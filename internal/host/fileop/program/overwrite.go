@@ -48,9 +48,10 @@ func overwrite(path, filled, attributes string) (done bool) {
 		return false
 	}
 	defer syscall.Unlink(filled + whole) //nolint:errcheck // It has just been made.
-	// The record is a hard link, since another file may take the name meanwhile. A mounted file can have none, nor be replaced.
+	// The record is a hard link, since another file may take the name meanwhile. A mounted file can have none,
+	// nor can this process take one away from a guarded file.
 	record := recordBeside(path, intoRecord)
-	if _, name := split(path); syscall.Link(path, record) != nil && syscall.Symlink(name, record) != nil {
+	if _, name := split(path); (isGuarded(path) || syscall.Link(path, record) != nil) && syscall.Symlink(name, record) != nil {
 		return false
 	}
 	defer syscall.Unlink(record) //nolint:errcheck // As above.
@@ -58,6 +59,15 @@ func overwrite(path, filled, attributes string) (done bool) {
 }
 
 const whole = "-whole"
+
+// isGuarded reports whether the sticky bit of its directory keeps this process from removing any name of the file there.
+func isGuarded(path string) bool {
+	dir, _ := split(path)
+	parent, noParent := find(syscall.Stat, dir+".")
+	file, noFile := find(syscall.Lstat, path)
+	self := os.Geteuid()
+	return noParent == nil && noFile == nil && parent.Mode&syscall.S_ISVTX != 0 && self != 0 && self != int(file.Uid) && self != int(parent.Uid)
+}
 
 // finishOverwrite completes an overwrite from its whole draft, if that had begun. No process has the file open any more.
 func finishOverwrite(path, draft string) error {
