@@ -27,7 +27,7 @@ func TestProtocol(t *testing.T) {
 			"lent": testGatewayLendsNoRights, "secret": testNoNameOpensAPort, "commands": testCommands, "cleanup": testCleanUp,
 			"copy": testACopysOwnSettings, "reboot": testConnectsShareAReboot, "sleeper": testASleeperIsNotPaused, "busy": testAUseAtTheTimeoutIsServed,
 			"build": testTemplateBuilds, "image": testAnImagesHomeAndPath, "port": testAHeaderNamesAPort, "keys": testSecretsAndRules,
-			"durable": testDurableConnections, "workdir": testAnImagesUserAndDirectory, "number": testUploadsForAUserWithoutAnAccount,
+			"durable": testDurableConnections, "workdir": testNoImagesUserOrDirectoryBarsCommands, "number": testUploadsForAUserWithoutAnAccount,
 		} {
 			t.Run(tenant, func(t *testing.T) { t.Parallel(); test(c.In(t), newUser(t, c, tenant)) })
 		}

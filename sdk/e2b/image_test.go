@@ -40,11 +40,12 @@ func testAnImagesHomeAndPath(c *localtest.Cluster, u user) {
 	u.login("echo $HOME $PATH", map[string]string{"HOME": "/tmp", "PATH": "/own"}).want("/tmp /own:/usr/games:/bin\nexit status 0")
 }
 
-func testAnImagesUserAndDirectory(c *localtest.Cluster, u user) {
-	id := addImage(c, u, "workdir", oci.Config{Env: []string{"PATH=/bin"}, User: "1234:56", WorkingDir: "/project"})
-	u = u.create(fmt.Sprintf(`{"templateID":%q}`, id))
-	u.want("POST /files?path=note", "x", 200, "")
-	u.login("echo $(id -u):$(id -g) $PWD $(stat -c %u:%g /project/note)", nil).want("1234:56 /project 1234:56\nexit status 0")
+func testNoImagesUserOrDirectoryBarsCommands(c *localtest.Cluster, u user) {
+	for _, config := range []oci.Config{{WorkingDir: "/root"}, {User: "1234"}} {
+		config.Env = []string{"PATH=/bin"}
+		box := u.create(fmt.Sprintf(`{"templateID":%q}`, addImage(c, u, "workdir", config)))
+		box.login("echo written >note; cat note", nil).want("written\nexit status 0")
+	}
 }
 
 func testUploadsForAUserWithoutAnAccount(_ *localtest.Cluster, u user) {

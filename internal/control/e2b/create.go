@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -131,12 +130,7 @@ func (t tenant) create(r *http.Request) (reply, error) {
 	if req.DurableConnections && !b.actor.Spec.DurableConnections {
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "the leading controller cannot give a copy durable connections: finish the upgrade")
 	} else if b.label(unpreparedLabel) != "" {
-		if from == (origin{}) && strings.ContainsAny(options.TemplateID, ":/") { // No shared actor has such a name.
-			err = b.addImagesLabels(ctx, labels)
-		}
-		if err == nil {
-			err = b.prepare(ctx, labels, left)
-		}
+		err = b.prepare(ctx, labels, left)
 	}
 	if key == "" && (err != nil || r.Context().Err() != nil) { // Nobody can come back for it.
 		_ = t.stet.Remove(ctx, b.actor.Name) // Its timeout ends it otherwise.
@@ -166,18 +160,6 @@ func (o origin) labels() map[string]string {
 	labels := map[string]string{userLabel: cmp.Or(o.built.GetUser(), inherited[userLabel]), dirLabel: cmp.Or(o.built.GetDir(), inherited[dirLabel])}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	return labels
-}
-
-// addImagesLabels has commands run as whom and where the sandbox's image says, if it does.
-func (b sandbox) addImagesLabels(ctx context.Context, labels map[string]string) error {
-	image, err := b.stet.Image(ctx, b.actor.Spec.Image)
-	if image.GetUser() != "" {
-		labels[userLabel] = image.User
-	}
-	if dir := path.Join("/", image.GetDir()); dir != "/" { // An image that names none is stored with the root.
-		labels[dirLabel] = dir
-	}
-	return err
 }
 
 // launch starts an actor from the first that a name stands for: its origin, a shared actor, or an image.

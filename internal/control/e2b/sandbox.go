@@ -30,7 +30,7 @@ const (
 	unpreparedLabel = ownLabels + "unprepared"
 	// homeLabel is the default user's home, if the template has given it another than [defaultHome].
 	homeLabel = ownLabels + "home"
-	// userLabel and dirLabel are as whom and where commands run, if the image or a step of the template has chosen that.
+	// userLabel and dirLabel are as whom and where commands run, if a step of the template has chosen that.
 	userLabel, dirLabel = ownLabels + "user", ownLabels + "dir"
 	// wakesLabel lets any use resume the sandbox.
 	wakesLabel = ownLabels + "auto-resume"

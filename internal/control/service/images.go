@@ -148,15 +148,7 @@ func (svc imageService) image(ctx context.Context, id string, find func(ctx cont
 // GetImage implements the API.
 func (svc imageService) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
 	e, err := svc.image(ctx, req.Msg.Id, svc.repo.Images.Use)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	config, err := svc.repo.Images.Config(ctx, e)
-	image := wire.Image(e)
-	image.User, image.Dir = config.User, config.Dir
-	return connect.NewResponse(image), err
+	return connect.NewResponse(wire.Image(e)), err
 }
 
 // ListImages implements the API.
