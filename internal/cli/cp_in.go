@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"al.essio.dev/pkg/shellescape"
 	rpc "connectrpc.com/connect"
@@ -54,11 +55,32 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	} else if plan.owner != (archive.Owner{}) {
 		deliver = archive.OwnedDelivery
 	}
+	record := "./" + plan.scripts()
+	return a.send(ctx, c, plan, client.Exec{Actor: to.actor, Dir: dir, Args: deliver(record), Env: []string{names.CopyEnv(record)}, Durable: true})
+}
+
+// send runs a delivery. The end of ctx calls that off only until its commit is on the way: the renames would go on without
+// their caller, and overwrite what that writes next.
+func (a *app) send(ctx context.Context, c *client.Client, plan *delivery, e client.Exec) error {
+	sending, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	var callOff sync.Once // An interrupt or the commit takes it.
+	stop := context.AfterFunc(ctx, func() {
+		callOff.Do(func() { cancel(context.Cause(ctx)) })
+		if sending.Err() == nil {
+			a.Warn("all has been sent, so the copy is being finished; after another interrupt it goes on by itself")
+		}
+	})
+	defer stop()
+	mayCommit := func() error {
+		callOff.Do(func() {})
+		return context.Cause(sending)
+	}
 	r, w := io.Pipe()
 	defer r.Close()
-	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
-	record := "./" + plan.scripts()
-	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: deliver(record), Env: []string{names.CopyEnv(record)}, Stdin: r, Durable: true})
+	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()), mayCommit)) }()
+	e.Stdin = r
+	return runCopy(sending, c, e)
 }
 
 // userOf returns as whom an actor's commands run. That is root if none can run as its image's user, as a copy may be meant to mend that.
@@ -135,7 +157,8 @@ func planDelivery(entries []archive.Entry, letters []byte) (*delivery, error) {
 // scripts returns the directory for the two scripts, which is also the record of the copy. It lies beside a stage, as other places may be read-only.
 func (d *delivery) scripts() string { return path.Dir(d.entries[0].Name) + "-scripts" }
 
-func (d *delivery) write(w io.Writer) error {
+// write asks mayCommit before the script that renames.
+func (d *delivery) write(w io.Writer, mayCommit func() error) error {
 	const namesInACall = 100
 	stages, undo, commit := new(strings.Builder), new(strings.Builder), new(strings.Builder)
 	begun := operand(path.Join(d.scripts(), names.CopyBegun))
@@ -168,6 +191,9 @@ func (d *delivery) write(w io.Writer) error {
 		if err := p.Add(e); err != nil {
 			return err
 		}
+	}
+	if err := mayCommit(); err != nil {
+		return err
 	}
 	if err := addScript("/commit", commit); err != nil {
 		return err

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stet-run/stet/client"
@@ -113,5 +115,32 @@ touch /app/moved; exec /bin/mv "$@"`
 			t.Errorf("after %s and a restart, the program began beside:\n%s", name, seen)
 		}
 		<-copied
+	}
+}
+
+// The actor's own mv waits until the copy has answered its interrupt.
+func TestAnInterruptedCopyDoesNotEndBeforeItsRenames(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	const waitingMove = `#!/bin/sh
+touch /app/stalled; until [ -e /app/go ]; do sleep 0.05; done; exec /bin/mv "$@"`
+	file := filepath.Join(t.TempDir(), "f")
+	must(t, os.WriteFile(file, []byte("new\n"), 0o644))
+	c.Run("run", "--name", "a", "-e", "PATH=/app/bin:/usr/bin:/bin", "--", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-ec", `mkdir bin; echo "$0" >bin/mv; chmod +x bin/mv`, waitingMove)
+	copying := c.Command(t.Context(), "cp", file, "a:.")
+	stderr, err := copying.StderrPipe()
+	must(t, err)
+	must(t, copying.Start())
+	c.Run("exec", "a", "--", "sh", "-c", "until [ -e stalled ]; do sleep 0.05; done")
+	must(t, copying.Process.Signal(syscall.SIGTERM))
+	answer, err := bufio.NewReader(stderr).ReadString('\n')
+	must(t, err)
+	c.Run("exec", "a", "--", "touch", "go")
+	if err := copying.Wait(); err != nil {
+		t.Fatalf("it has left its renames behind: %v: %s", err, answer)
+	}
+	if got := c.Run("exec", "a", "--", "cat", "f"); got != "new\n" {
+		t.Errorf("the file has %q", got)
 	}
 }
