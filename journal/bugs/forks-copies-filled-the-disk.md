@@ -12,4 +12,6 @@
 
 **Cost.** On a tight disk a fork waits for the store until it has loaded, as after any restore.
 
+**Left.** A tester filled the disk during an outage of the store. The copy went, and the forks' reads waited, where 13a1cdef gave the neighbour `ENOSPC`. Loading the forks from the copy first needs the very room that is lacking, unless it is freed pack by pack. That was not built. See `fork-waits-for-the-store-once-its-copy-goes.sh`.
+
 **Test.** `TestAForksCopyOfItsParentGivesWayOnAFullDisk`.

@@ -15,7 +15,7 @@ import (
 
 // The injector's socket on the loopback takes all that it is given, and so says nothing of the far end.
 func TestAnEgressNodeJudgesAnInjectedConnectionByItsFarEnd(t *testing.T) {
-	const size = 512 << 10
+	const size = 160 << 10 // More than the server has room for, and less than the node has.
 	outside := listen(t)
 	injector, err := inject.New(t.Context(), inject.Config{})
 	check(t, err)
