@@ -10,7 +10,8 @@ import (
 
 // MakeRoom is for a [Cache.Store] of p that has found the store full. It deletes what the dead owner would soon have collected:
 // unnamed history, and uploads that no commit has taken, among them those of the failed Store. It spares the packs that p reads.
-// Precondition: no Store for claimed is under way, and the result of none is to be committed.
+// It always swaps the head first, so that no [heads.Table.Adopt] from before a restart of the worker can land once its packs are gone.
+// Precondition: no Store or Adopt for claimed is under way in this process.
 func (s *Cache) MakeRoom(ctx context.Context, claimed heads.Head, p heads.Provisional) error {
 	if s.repo.GC.Held(ctx) {
 		return nil
@@ -25,8 +26,11 @@ func (s *Cache) MakeRoom(ctx context.Context, claimed heads.Head, p heads.Provis
 	}
 	unsettled := func(h heads.Head) bool { return h.HeldBy(claimed.Owner, claimed.Epoch) && p.Follows(h) }
 	h, err := s.repo.Heads.Update(ctx, s.id, func(h *heads.Head, _ bool) error {
-		if !unsettled(*h) || !h.Shed(wallclock.Now(), nil) {
+		if !unsettled(*h) {
 			return heads.ErrDone
+		}
+		if !h.Shed(wallclock.Now(), nil) {
+			h.KeepStanding()
 		}
 		return nil
 	})

@@ -1,10 +1,12 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
 	"testing"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // The owner has died with a commit's packs stored. An ordinary sweep spares those, as it does the follower's own.
@@ -37,4 +39,50 @@ func TestATakeoverMakesRoomOfWhatItsOwnerHasLeft(t *testing.T) {
 	_, err = p.all.Heads.Adopt(bg, "a", p.storedHead().Epoch, successor, cut)
 	must(t, err)
 	headHolds(t, p.all, "a", p.now)
+}
+
+// The follower has sent the swap that commits its cut, and has restarted. Its next upload of that cut finds the store full.
+func TestMakingRoomLeavesNoLateAdoptionWithoutItsPacks(t *testing.T) {
+	for _, landsFirst := range []bool{true, false} {
+		p := newPair(t)
+		want := p.now.clone()
+		p.streamOne()
+		cut := p.claim()
+		claimed := p.storedHead()
+		stored, err := p.storeCut(cut)
+		must(t, err)
+		var late func() error
+		ctx, cancel := context.WithCancel(bg)
+		p.store.SetFault(func(op blobtest.Op, apply func() error) error {
+			if op.Verb != "put" {
+				return apply()
+			}
+			late = apply
+			cancel()
+			return context.Canceled
+		})
+		_, err = p.all.Heads.Adopt(ctx, "a", claimed.Epoch, successor, stored)
+		cancel()
+		if err == nil {
+			t.Fatal("a swap without an answer counts as made")
+		}
+		p.store.SetFault(nil)
+
+		if landsFirst {
+			must(t, late())
+		}
+		must(t, p.follower.MakeRoom(bg, claimed, cut))
+		if landsFirst || late() == nil {
+			want = p.now
+		}
+		headHolds(t, p.all, "a", want)
+
+		if !landsFirst {
+			stored, err = p.storeCut(cut)
+			must(t, err)
+			_, err = p.all.Heads.Adopt(bg, "a", claimed.Epoch, successor, stored)
+			must(t, err)
+			headHolds(t, p.all, "a", p.now)
+		}
+	}
 }
