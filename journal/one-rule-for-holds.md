@@ -12,7 +12,7 @@ Three things follow.
 
 - A hold that is evicted or outdated, on a node that stays, is replaced and never just deleted. A spare runs first. The holds and then the Node are read past the caches, so a drain that marks the node later lists the spare.
 - No actor comes to a node that nothing holds. An uncordon waits for a hold that runs, and so does a new worker's first bundle.
-- An eviction is itself a departure, unless it belongs to a mark that has been lifted. The ledger tells the two apart.
+- An eviction is itself a departure, unless it belongs to a mark that has been lifted. The ledger tells the two apart. A plain deletion is none.
 
 ## Options
 
@@ -31,11 +31,12 @@ Three things follow.
 - Nor did one that runs. On a loaded machine, one real drain of six evicted a spare whose program had yet to catch SIGTERM, and returned. The hold is now a shell, which as a container's first process ignores that signal from its start.
 - The caches were taken to lag by moments. After nine restarts of the API server, the informers' backoff hid a cordon and its uncordon for 44 s, and the operator drained the node for the eviction alone. They now try again each second.
 - An eviction without a mark was to have its grace as a deadline. But an operator that has missed both a cordon and its uncordon sees just that, and would stop actors on a node that stays.
+- A hold's deletion was taken for its eviction, at a cost that seemed small. But [nothing fails over](bugs/deleted-holds-cordoned-every-worker.md) while every worker is cordoned.
 - The issuer first shared the operator's client. Its rate limit would have let a fleet's repeated requests delay the very holds that they wait for.
 
 ## Costs and limits
 
-- Deleting a hold by hand drains its node. Deleting all of them cordons every worker, until each is empty or the holds' grace has ended. A cordon and an uncordon end that sooner.
+- Evicting a hold by hand drains its node. Evicting all of them cordons every worker, until each is empty or the holds' grace has ended. A cordon and an uncordon end that sooner.
 - So does a drain that was begun and called off while no operator ran.
 - An uncordon takes effect once a new hold runs, which is a pod's start later.
 - A drain of a node whose worker has not joined may take 30 s, until the hold has ended by itself.

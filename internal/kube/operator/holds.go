@@ -71,13 +71,20 @@ func released(pod *corev1.Pod) bool {
 	return pod.DeletionGracePeriodSeconds != nil && *pod.DeletionGracePeriodSeconds == 0
 }
 
+// evictedByAPI reports whether a pod was evicted, and not just deleted. The API server notes that before it deletes the pod.
+func evictedByAPI(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool {
+		return c.Type == corev1.DisruptionTarget && c.Status == corev1.ConditionTrue && c.Reason == "EvictionByEvictionAPI"
+	})
+}
+
 // spent reports whether a hold needs a successor.
 func (h holds) spent(hold *corev1.Pod) bool {
 	outdated := h.template != nil && hold.Annotations[templateAnnotation] != h.template.digest
 	return hold.DeletionTimestamp != nil || ended(hold) || outdated
 }
 
-// evictions returns the times until which those wait who have evicted a hold. One that an uninstall has left does not count.
+// evictions returns the times until which those wait who have evicted or deleted a hold. One that an uninstall has left does not count.
 func (h holds) evictions() (ends []time.Time) {
 	for _, hold := range h.all() {
 		own := h.template == nil || metav1.IsControlledBy(hold, h.template)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -45,6 +46,38 @@ func TestAnEvictionWithoutAnyMarkWaitsAndStopsNoActor(t *testing.T) {
 		r.expectWait(r.evict(lastSave + 10*time.Second))
 		r.expectService()
 	})
+}
+
+func TestADeletedHoldIsReplacedAndCordonsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newBusyRig(t)
+		r.deletes = true
+		returned := r.evict(time.Hour)
+		for range 10 {
+			r.step()
+			r.expectState("ready")
+			if !slices.ContainsFunc(r.holds(), runs) {
+				t.Fatal("nothing holds the node")
+			}
+		}
+		if r.expectService(); !returned() {
+			t.Error("the deletion still waits")
+		}
+	})
+}
+
+func TestADrainWaitsHoweverSoonAfterAHoldsDeletion(t *testing.T) {
+	for passes := range 8 {
+		synctest.Test(t, func(t *testing.T) {
+			r := newBusyRig(t)
+			r.deletes, r.nodesLag = true, true
+			r.evict(time.Hour)
+			for range passes {
+				r.step()
+			}
+			r.expectWait(r.drain())
+		})
+	}
 }
 
 func TestAHoldThatAnUninstallHasLeftDrainsNothing(t *testing.T) {
@@ -180,6 +213,18 @@ func TestNoDrainReturnsWhileItsWorkerHasOrCanTakeAnActor(t *testing.T) {
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { shuffleDrains(newBusyRig(t), rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func TestNorDoesADrainThatDeletesItsPods(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newBusyRig(t)
+				r.deletes = true
+				shuffleDrains(r, rand.New(rand.NewPCG(seed, 0)))
+			})
 		})
 	}
 }

@@ -207,7 +207,8 @@ func (f *facts) findDeparture(taints map[string]time.Duration, seen func(sign st
 		for _, end := range evictions {
 			d.endBy(end)
 		}
-	case len(evictions) > 0 && f.entry != draining: // Otherwise the mark has been lifted, which calls the eviction off.
+	case f.entry == draining: // The mark has been lifted, which calls the eviction off.
+	case len(evictions) > 0 && slices.ContainsFunc(f.all(), evictedByAPI): // A drain that just deletes pods has marked the node first.
 		d.leaving = "its hold is evicted" // It has no deadline, as nothing says that the machine will go.
 	}
 	return d

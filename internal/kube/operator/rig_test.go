@@ -99,6 +99,8 @@ type rig struct {
 	nodeCache, podCache cache.Indexer
 	// These keep a cache as it is, and the kubelet from starting pods.
 	nodesLag, podsLag, kubeletLags bool
+	// deletes makes evict a plain deletion, as by 'kubectl delete pod' or 'kubectl drain --disable-eviction'.
+	deletes bool
 }
 
 func (r *rig) must(_ any, err error) {
@@ -233,6 +235,10 @@ func (r *rig) evict(grace time.Duration) (returned func() bool) {
 			continue
 		}
 		awaited[hold.UID] = true
+		if !r.deletes {
+			hold.Status.Conditions = []corev1.PodCondition{{Type: corev1.DisruptionTarget, Status: corev1.ConditionTrue, Reason: "EvictionByEvictionAPI"}}
+			r.updatePod(hold)
+		}
 		if hold.DeletionTimestamp == nil {
 			hold.DeletionTimestamp, hold.DeletionGracePeriodSeconds = new(metav1.NewTime(time.Now().Add(grace))), new(int64(grace.Seconds()))
 			r.updatePod(hold)
