@@ -24,7 +24,8 @@ func TestKnownNoMetricTellsOfAFillingBucket(t *testing.T) {
 	c.eventually("a run is refused", func() bool {
 		return connect.CodeOf(errOf(c.Run(c.ctx, specOf("a", "agent"), "", nil))) == connect.CodeResourceExhausted
 	})
-	res := must(c.as(pki.Monitor, "prometheus", pki.Controller).Get("https://" + c.controllers[0] + "/metrics"))(t)
+	res, err := c.as(pki.Monitor, "prometheus", pki.Controller).Get("https://" + c.controllers[0] + "/metrics")
+	check(t, err)
 	defer res.Body.Close()
 	if metrics := string(must(io.ReadAll(res.Body))(t)); !strings.Contains(metrics, "stet_store_fill_ratio") {
 		t.Errorf("none of the leader's %d metrics is the one that the alert reads", strings.Count(metrics, "# HELP stet_"))
