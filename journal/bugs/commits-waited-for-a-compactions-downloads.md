@@ -10,4 +10,4 @@
 
 **Cost.** The copies are stored one commit before they are read, which on S3 is 30 s, so a few are dead by then. An actor that comes to rest keeps up to 32 MiB of them unread until its next commit.
 
-**Tests.** `TestTheCommitOfAProvisionalCutFetchesNothing`, `TestACommitFromTheSpoolAsksForACompaction`, and `TestProvisionalCutsBesideCommitsLoansAndPatches`, which now compacts between its commits.
+**Tests.** `TestTheCommitOfAProvisionalCutFetchesNothing`, `TestACommitFromTheSpoolAsksForACompaction`, and `TestProvisionalCutsBesideCommitsLoansAndPatches`, which now compacts between its commits. `TestActorsWhoseCutsAreAllSpooledAreCompacted` shows that the scheduler grants what those commits ask for, also on a full link.

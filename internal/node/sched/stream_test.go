@@ -57,7 +57,7 @@ func (s *streamer) grant(job Job) {
 	switch {
 	case job.Kind == Commit:
 		s.commitNewest()
-	case !job.Provisional && (!s.actor.followed || size <= 16<<20 || job.Limit > 0):
+	case job.Kind == Compact, !job.Provisional && (!s.actor.followed || size <= 16<<20 || job.Limit > 0):
 		s.program.grant(job)
 	case s.plan.Begin(s.actor, 0):
 		at, requested := s.now, !job.Provisional && s.actor.answering
@@ -101,6 +101,9 @@ func (s *streamer) commitNewest() {
 			}
 		}
 		s.plan.Committed(s.now, s.actor, s.behind(Outcome{Committed: ok, Failed: !ok, Stored: size}))
+		if ok && s.wasteful {
+			s.plan.Want(s.now, s.actor, Compact)
+		}
 		s.step()
 	})
 }
@@ -143,6 +146,30 @@ func TestFollowersKeepHotActorsYoungWithinBothBudgets(t *testing.T) {
 		t.Logf("%d hot: %v old on the follower and %v in the store, for %.0f and %.0f MB/s", count, hot[0].worst, w.oldestOf("hot"), streamed/1e6, w.spent(period)/1e6)
 		if streamed > 1.05*followerRate || w.spent(period) > 1.05*budgetRate || w.oldestOf("steady") > 1500*time.Millisecond {
 			t.Errorf("%d hot actors have exceeded a budget, or made the others %v old", count, w.oldestOf("steady"))
+		}
+	}
+}
+
+// Nothing else empties the stored packs of such actors.
+func TestActorsWhoseCutsAreAllSpooledAreCompacted(t *testing.T) {
+	for name, c := range map[string]struct{ budget, link float64 }{
+		"within the budget": {budgetRate, 1e9},
+		"on a full link":    {100 * budgetRate, 30e6},
+	} {
+		w := newWorld(1, reference(c.budget))
+		w.rate = c.link
+		for range 4 {
+			w.add(steady(1e6), automatic)
+		}
+		hot := []*streamer{w.addStreamer(fullSize()), w.addStreamer(fullSize())}
+		w.follow(2*time.Minute, hot...)
+		for _, s := range hot {
+			s.wasteful = true
+		}
+		w.run(30 * time.Minute)
+		commits := len(hot[0].ages) + len(hot[1].ages)
+		if commits < 10 || w.compactions < commits-len(hot) {
+			t.Errorf("%s, %d commits were followed by %d compactions", name, commits, w.compactions)
 		}
 	}
 }
