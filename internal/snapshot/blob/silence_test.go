@@ -20,7 +20,7 @@ type pipeListener struct {
 }
 
 func (l pipeListener) Accept() (net.Conn, error) {
-	if conn, open := <-l.conns; open {
+	if conn := <-l.conns; conn != nil {
 		return conn, nil
 	}
 	return nil, net.ErrClosed
@@ -34,7 +34,7 @@ func bucketInBubble(t *testing.T, serve http.HandlerFunc) blob.Store {
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		time.Sleep(time.Minute) // Probes end.
-		close(listener.conns)
+		listener.conns <- nil
 		server.Close()
 	})
 	s, err := blob.NewS3(blob.Config{
