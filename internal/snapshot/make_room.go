@@ -84,7 +84,11 @@ func (w *Writer) freeable(base *baseline, hold []uint64) (packs []pack) {
 	all := base.sizes()
 	lasting, _ := w.lasting(base, all, "")
 	var waste int64
-	for key, live := range base.live() {
+	weighed := baseline{weight: base.weight, layers: base.layers, state: base.state}
+	if weighed.weight.Packs == nil { // The writer has committed nothing yet.
+		weighed.weight = format.WeightOf(base.index)
+	}
+	for key, live := range weighed.live() {
 		info := base.manifest.Packs[key]
 		p := pack{key, live, int64(info.Size), 1}
 		_, stays := lasting[key]

@@ -118,3 +118,16 @@ func TestAGenerationWhosePacksWouldStayIsNotRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadBytesGiveWayAfterAWorkersRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, saved := crampedPair(t)
+		p.instance = resume(t, p.all, p.Head(), saved.clone())
+		p.write("m", 100, crampedPages-100, 101)
+		p.commitMakingRoom(saved, func() (*Upload, error) {
+			cut := p.cut()
+			cut.MakeRoom = &MakeRoom{}
+			return p.Upload(bg, cut)
+		}, func() {})
+	})
+}

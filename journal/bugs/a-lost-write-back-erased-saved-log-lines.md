@@ -18,3 +18,5 @@ If a page is gone already, the instance ends and its actor fails over from a cut
 **Cost.** A CRC for each byte that is appended or read, a system call for each read, and about 100 KB for a full log of 16 MiB.
 
 **Tests.** `verify_test.go` in `outlog`.
+
+**Left.** A tester showed what that costs an actor with `--interval 0`: a read of its log, or its worker's restart, undid all since its last cut, where 13a1cdef lost only lines. The remedy is to load the saved pages from the store again, and was not built. See `TestKnownALostPageThatIsSavedEndsItsActor`.

@@ -17,7 +17,7 @@
 
 The time keeps a secret that a leader of version 7 has set, or one that died between its two writes.
 
-**A wrong first fix.** It replaced the index's list at every read of a vault. A tester put one backup back and then a later one, and the secrets that only the later one had were deleted. And a tenant's first call after the upgrade, if that was a removal, was not noted. Now a hash goes only if the vault itself says that a call removed or replaced it.
+**A wrong first fix.** It replaced the index's list at every read of a vault. A tester put one backup back and then a later one, and the secrets that only the later one had were deleted. And a tenant's first call after the upgrade, if that was a removal, was not noted. Now a hash goes only if the vault itself says that a call removed or replaced it, or if its name is used again. A second tester had shown that the name is needed.
 
 **Left.** A leader of version 7 notes no removal. If the controllers' disks are lost or taken back together with the store's, nothing knows of the removal.
 

@@ -21,3 +21,5 @@ Such repetitions alternate with attempts at the real cut, so they cannot starve 
 
 Only a generation of the writer's own epoch is repeated. A commit also clears the head's marks of a failover, a rollback and a trial, and an earlier generation may be a restart's or a template's. Whether a repetition may do that was not worked out.
 So an actor stays unsaved if the very first commit after its restore is refused: `TestKnownAnEarlierInstancesDeadBytesKeepTheStoreFull`.
+
+**A gap in the first fix.** A tester restarted the worker after the first refusal, and nothing was freed: a new writer had not weighed its packs. See `TestDeadBytesGiveWayAfterAWorkersRestart`.

@@ -65,7 +65,7 @@ type Member struct {
 type Secrets struct {
 	// Until is the latest time at which any secret that it has had was set.
 	Until time.Time `json:"until"`
-	// Stamps has a hash of the ID and the version of each.
+	// Stamps has a hash of the name, the ID and the version of each.
 	Stamps []uint64 `json:"stamps,omitempty"`
 }
 

@@ -183,3 +183,21 @@ func TestARemovalCountsWhateverTheIndexHadMissed(t *testing.T) {
 		t.Errorf("the vault still lists %v", now.Gone)
 	}
 }
+
+func TestARemovalAlsoCoversWhatALaterBackupHasUnderThatName(t *testing.T) {
+	var standing index.Secrets
+	tuesday := changed(t, vault{}, standing, setting("key", standing))
+	standing = tuesday.standing(standing)
+	now := changed(t, vault{}, standing, setting("key", standing)) // Monday's backup lacks it.
+	standing = now.standing(standing)
+	now = changed(t, now, standing, func(v *vault) error { return v.remove("key") })
+	standing = now.standing(standing)
+	if dropped := tuesday.dropRevived(standing); len(dropped) != 1 {
+		t.Errorf("%q are dropped", dropped)
+	}
+	again := changed(t, now, standing, setting("key", standing))
+	standing = now.standing(again.standing(standing)) // A backup with that old removal is put back.
+	if dropped := again.dropRevived(standing); len(dropped) > 0 {
+		t.Errorf("what was set after the removal is dropped: %q", dropped)
+	}
+}

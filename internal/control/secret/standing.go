@@ -14,6 +14,9 @@ import (
 // A recovery of the store can bring an earlier vault back. So the index says which secrets stand, and a vault loses any
 // that were removed or replaced since it was written. See journal/bugs/a-recovery-brought-removed-secrets-back.md.
 
+// namePart has the bits of a stamp that only its secret's name decides.
+const namePart uint64 = 0xffff_ffff << 32
+
 // An edition is one value of one secret.
 type edition struct {
 	// Stamp is as in [index.Secrets].
@@ -22,7 +25,8 @@ type edition struct {
 }
 
 func (s *secret) edition() edition {
-	return edition{Stamp: xxhash.Sum64String(fmt.Sprint(s.ID, " ", s.Version)), Updated: s.Updated.Round(0)}
+	stamp := xxhash.Sum64String(s.Name)&namePart | xxhash.Sum64String(fmt.Sprint(s.ID, " ", s.Version))&^namePart
+	return edition{Stamp: stamp, Updated: s.Updated.Round(0)}
 }
 
 // standsIn reports whether the index knows of no removal or replacement. An edition that is newer than the index's record stands:
@@ -52,21 +56,21 @@ func (v *vault) noteGone(before map[uint64]edition, standing index.Secrets) {
 	v.Gone = slices.DeleteFunc(v.Gone, func(e edition) bool { return !e.standsIn(standing) })
 }
 
-// standing returns what the index should have of the vault, in place of was. A secret that the vault merely lacks stands,
-// since a later backup may yet be put back.
+// standing returns what the index should have of the vault, in place of was. A secret that the vault merely lacks stands until its
+// name is used again, since a later backup may yet be put back.
 func (v *vault) standing(was index.Secrets) index.Secrets {
-	now := index.Secrets{Until: was.Until, Stamps: slices.Clone(was.Stamps)}
-	for _, e := range slices.AppendSeq(slices.Clone(v.Gone), maps.Values(v.editions())) {
-		now.Stamps = append(now.Stamps, e.Stamp)
+	now, present, used := index.Secrets{Until: was.Until}, v.editions(), map[uint64]bool{}
+	for _, e := range slices.AppendSeq(slices.Clone(v.Gone), maps.Values(present)) {
+		if e.standsIn(was) {
+			used[e.Stamp&namePart] = true
+		}
 		if e.Updated.After(now.Until) {
 			now.Until = e.Updated
 		}
 	}
-	for _, e := range v.Gone {
-		now.Stamps = slices.DeleteFunc(now.Stamps, func(stamp uint64) bool { return stamp == e.Stamp })
-	}
+	now.Stamps = slices.DeleteFunc(slices.Clone(was.Stamps), func(stamp uint64) bool { return used[stamp&namePart] })
+	now.Stamps = slices.AppendSeq(now.Stamps, maps.Keys(present))
 	slices.Sort(now.Stamps)
-	now.Stamps = slices.Compact(now.Stamps)
 	return now
 }
 
