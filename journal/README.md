@@ -222,5 +222,6 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Version 7 against version 6](against-version-6.md)
 - [Version 7 as finished](version-7-as-finished.md)
 - [What testers found in version 6](testers-of-version-6.md)
+- [What testers found in version 7, and in its fixes](testers-of-version-7.md)
 - [Loosened tests, and cases that no longer run](loosened-tests.md)
 - [Tests on a distribution's kernels](testing-stock-kernels.md)

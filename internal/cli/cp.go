@@ -45,6 +45,11 @@ From an actor that does not run, files are copied as they were at its exit or it
 			return errors.New("exactly one side must be in an actor: write it as NAME:PATH")
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			if !signal.Ignored(unix.SIGHUP) { // It would leave the unfinished files, or the renames, behind.
+				var stop func()
+				ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
+				defer stop()
+			}
 			if from.actor == "" {
 				return a.copyIn(ctx, c, from, to)
 			}
@@ -106,11 +111,6 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, SavedFiles: true, User: "0:0", Args: []string{"test", "-d", from.path}}); err != nil || code != 0 {
 			return cmp.Or(err, refusal)
 		}
-	}
-	if !signal.Ignored(unix.SIGHUP) { // It would leave the unfinished files behind.
-		var stop func()
-		ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
-		defer stop()
 	}
 	source := "./" + name
 	if strings.HasSuffix(from.path, "/") { // It means the directory that a link leads to, and tar would drop it.

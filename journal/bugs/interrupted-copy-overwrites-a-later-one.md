@@ -12,3 +12,5 @@ a reader that is only reconnecting looks like one that has gone, and a start tha
 **Cost.** A late interrupt waits for the renames and the checkpoint.
 
 **Test.** `TestAnInterruptedCopyDoesNotEndBeforeItsRenames`.
+
+A second tester found that a hangup still ended a copy into an actor at once. It now counts as an interrupt, as it did for a copy out of one.

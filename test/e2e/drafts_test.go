@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -121,6 +122,13 @@ touch /app/moved; exec /bin/mv "$@"`
 // The actor's own mv waits until the copy has answered its interrupt.
 func TestAnInterruptedCopyDoesNotEndBeforeItsRenames(t *testing.T) {
 	t.Parallel()
+	interruptCopy(t, syscall.SIGTERM)
+	if !signal.Ignored(syscall.SIGHUP) { // The copy would inherit that.
+		interruptCopy(t, syscall.SIGHUP)
+	}
+}
+
+func interruptCopy(t *testing.T, by os.Signal) {
 	c := localtest.Start(t, "--workers=1")
 	const waitingMove = `#!/bin/sh
 touch /app/stalled; until [ -e /app/go ]; do sleep 0.05; done; exec /bin/mv "$@"`
@@ -133,7 +141,7 @@ touch /app/stalled; until [ -e /app/go ]; do sleep 0.05; done; exec /bin/mv "$@"
 	must(t, err)
 	must(t, copying.Start())
 	c.Run("exec", "a", "--", "sh", "-c", "until [ -e stalled ]; do sleep 0.05; done")
-	must(t, copying.Process.Signal(syscall.SIGTERM))
+	must(t, copying.Process.Signal(by))
 	answer, err := bufio.NewReader(stderr).ReadString('\n')
 	must(t, err)
 	c.Run("exec", "a", "--", "touch", "go")
