@@ -56,7 +56,7 @@ func OpenArchive(archive *io.SectionReader) (*Image, error) {
 		} else if len(blobs)+len(links) >= maxFiles || len(h.Name)+len(h.Linkname) > 1024 {
 			return nil, errors.New("the archive has too many files, or too long names, for that of an image")
 		}
-		offset, _ := archive.Seek(0, io.SeekCurrent) // It cannot fail.
+		offset, _ := archive.Seek(0, io.SeekCurrent)            // It cannot fail.
 		name, size := strings.Clone(path.Clean(h.Name)), h.Size // Neither h nor any part of it is kept, as it may have a megabyte.
 		switch h.Typeflag {
 		case tar.TypeReg:
