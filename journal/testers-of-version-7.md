@@ -15,7 +15,7 @@ Their machine was overloaded throughout, so pauses got no verdict.
 | The fixes to takeovers and moves | 1, by reading | 1 | Two older losses of a forced drain |
 | The fixes to Kubernetes, revocations and credentials | 3 | 2 | Evicted holds; a node that is cordoned before its worker joins |
 | The fixes to failing disks, and the second ones to secrets | 4 | 3 | A lost page of a log that the store has |
-| The fixes to clients, and the second ones to copies | 1 | 0 | |
+| The fixes to clients, and the second ones to copies | 2 | 1 | A second signal ends a copy; in an outage of the store, the first waits for its checkpoint |
 
 The records lost nothing that had been acknowledged. They judged 130 of the 379 promises.
 
@@ -45,7 +45,8 @@ A busy actor's checkpoint and suspension were slower in all three pairs, and wer
 
 - Durable gRPC through nginx missed its deadline in 5 of 44 calls under a rule, with deaths, and in none of 49 without the rule.
 - Two failovers took 64 and 80 s at a load above 200. Their repetitions took 46 and 16 s. With 8 MiB spare in the store, both releases lose the follower's cut.
-- Under that load, a worker's restart just after a move once ended its lease, and the actor went back.
+- On another maker's full service, a death just after a repeated generation lost the follower's cut twice in two runs. Four refusals gave it up after 11 s.
+- At such a load, a worker's restart just after a move once ended its lease, and the actor went back.
 - A panic in a goroutine that a call starts, as for descriptions, usage, exports and forks, still ends a controller. None is known.
 - Binding a secret at its first rule changes no stamp, so a recovery may unbind it.
 - Where a head has a recovery's mark, a new writer cannot spool before its first commit.

@@ -10,6 +10,6 @@
 
 **Cost.** One upload through the hub reached 80 to 90 MB/s against 125 to 171, on a busy machine. Half the buffer gave 47 to 60. Other clusters have no hub.
 
-**Left.** With `--direct`, a reader of under 5 kB/s or so can still be behind the hub after 30 s, when `wait` succeeds.
+**Left.** With `--direct`, a reader of under 5 kB/s or so can still be behind the hub after 30 s, when `wait` succeeds. See `direct-wait-confirms-a-crawling-upload.sh`.
 
 **Tests.** `TestALinkTakesLittleMoreThanTheServerHas` and `TestTheHubTakesLittleForAStalledFarEnd`.

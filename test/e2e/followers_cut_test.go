@@ -36,6 +36,7 @@ func (a hotAgent) awaitProbes(further int) {
 func TestADrainNamesTheGenerationThatAFollowerCommits(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "3", starved, "--lease=5s")
+	a.c.Checkpoint(a.Name) // It spends the budget, so that no commit overtakes the follower's cut.
 	_, before := a.ahead()
 	a.c.Run("fault", "hang", before.Node)
 	a.c.Run("fault", "hang", before.Follower)
