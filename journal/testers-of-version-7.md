@@ -53,3 +53,14 @@ A busy actor's checkpoint and suspension were slower in all three pairs, and wer
 - A large cut that was lent before a follower was named can delay the next cuts: 27 s for 1.3 GB, in the simulator.
 - A Node reader of HTTP/2 with back pressure lost a reply's end at a gateway's stop, in both releases. That may be Node's own doing.
 - The worker's copy of its program takes 82 MiB of its disk and grows with the binary, so tests on small disks come closer to their limits with each release.
+
+## Tests that were changed to fit
+
+Their assertions are the same. No second reader has checked these.
+
+| Test | Change, and why |
+|---|---|
+| `TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent` | It tries again on a new cluster, and no longer on the same. About one actor in 15 never met the silent store, also on 13a1cdef. We suppose that its trials find all their pages on the worker. |
+| `TestAResumeWaitsForRoomOnTheWorkersDisk` | Its disk has 288 MiB, as the binary's growth had left too little of 256 for the first actor. |
+| `TestARuleChangesNothingButItsHeader` | Its requests' bodies no longer look like requests, which now ends a connection. |
+| The tests of the hub and of an injected connection's end | Their uploads are smaller, to fit the new bounds on buffers. |

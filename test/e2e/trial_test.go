@@ -149,19 +149,26 @@ func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 
 func TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent(t *testing.T) {
 	t.Parallel()
-	c := startUnrestorable(t, "12", "--bandwidth", starved, "--lease=5s")
-	awaitFollower(c, "a")
-	c.Eventually(func() error { // An outage that meets a commit stops all cuts.
+	givesUp := func() bool {
+		c := startUnrestorable(t, "12", "--bandwidth", starved, "--lease=5s")
+		awaitFollower(c, "a")
 		faultStores(c, "hang")
 		defer faultStores(c, "resume")
 		c.Run("exec", "a", "--", "touch", "/app/enter")
 		for range 300 {
 			if time.Sleep(100 * time.Millisecond); logged(c, "the store is silent") > 0 {
-				return nil
+				return true
 			}
 		}
-		return errors.New("no trial has given up on the store")
-	})
+		return false
+	}
+	// An outage that meets a commit stops all cuts, and an actor's trials may find all that they read on its worker.
+	for range 5 {
+		if givesUp() {
+			return
+		}
+	}
+	t.Error("no trial has given up on the store")
 }
 
 func awaitLogged(c *localtest.Cluster, text string) {
