@@ -56,7 +56,7 @@ A busy actor's checkpoint and suspension were slower in all three pairs, and wer
 
 ## Tests that were changed to fit
 
-Their assertions are the same. No second reader has checked these.
+A second reader found the first weaker, since a fault that shows in one actor of 15 would now pass. It also found gaps in the last two, which were closed, except that no test has a chunked body that looks like a request.
 
 | Test | Change, and why |
 |---|---|

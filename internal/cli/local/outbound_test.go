@@ -56,6 +56,13 @@ func uploadThroughHub(t *testing.T) (client *tunnel.Socket, server *net.TCPConn)
 	return client, server
 }
 
+// fillHub writes more than the hub can take, and returns how much of that it has taken.
+func fillHub(client *tunnel.Socket) int {
+	_ = client.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+	written, _ := client.Write(make([]byte, 16<<20))
+	return written - client.Queued(unix.SIOCOUTQ)
+}
+
 func TestTheHubAcknowledgesAnEndOnlyAfterTheFarEnd(t *testing.T) {
 	client, server := uploadThroughHub(t)
 	finished := make(chan error, 1)
@@ -78,28 +85,28 @@ func TestTheHubAcknowledgesAnEndOnlyAfterTheFarEnd(t *testing.T) {
 
 func TestAResetOvertakesWhatTheHubHoldsForAStalledFarEnd(t *testing.T) {
 	client, server := uploadThroughHub(t)
+	fillHub(client)
 	tunnel.Abort(client)
 	raw, err := server.SyscallConn()
 	if err != nil {
 		t.Fatal(err)
 	}
+	events := make([]unix.PollFd, 1)
 	err = raw.Control(func(fd uintptr) {
 		const patience = 60_000 // Milliseconds. Without the reset, nothing would ever come.
-		events := []unix.PollFd{{Fd: int32(fd)}}
+		events[0].Fd = int32(fd)
 		for _, err := unix.Poll(events, patience); errors.Is(err, unix.EINTR); {
 			_, err = unix.Poll(events, patience)
 		}
 	})
-	if n, failure := io.Copy(io.Discard, server); err != nil || failure == nil || n == uploadSize {
+	if n, failure := io.Copy(io.Discard, server); err != nil || events[0].Revents == 0 || failure == nil || n >= uploadSize {
 		t.Errorf("the server has had %d bytes, and %v, %v", n, failure, err)
 	}
 }
 
 func TestTheHubTakesLittleForAStalledFarEnd(t *testing.T) {
 	client, _ := uploadThroughHub(t)
-	_ = client.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
-	written, _ := client.Write(make([]byte, 16<<20))
-	if taken := written - client.Queued(unix.SIOCOUTQ); taken > 4*heldPerFlow {
+	if taken := fillHub(client); taken > 4*heldPerFlow {
 		t.Errorf("it has taken %d bytes", taken)
 	}
 }

@@ -388,9 +388,11 @@ func TestNoSecretFollowsABodyThatLooksLikeARequest(t *testing.T) {
 	_, err := fmt.Fprintf(actor, "GET / HTTP/1.1\r\nHost: api.example\r\nContent-Length: %d\r\n\r\n%sGET / HTTP/1.1\r\nHost: api.example\r\n\r\n", len(body), body)
 	check(t, err)
 	in := bufio.NewReader(server)
-	for range 2 { // The head, and what passes for one.
-		_, err = readFields(in, recordSize)
-		check(t, err)
+	_, err = readFields(in, recordSize)
+	check(t, err)
+	passed := make([]byte, len(body))
+	if _, err := io.ReadFull(in, passed); string(passed) != body {
+		t.Fatalf("the body arrives as %q, %v", passed, err)
 	}
 	_, err = io.WriteString(server, "HTTP/1.1 204\r\nConnection: keep-alive\r\n\r\n")
 	check(t, errors.Join(err, actor.CloseWrite()))
