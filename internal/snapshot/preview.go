@@ -5,10 +5,15 @@ import "github.com/stet-run/stet/internal/base/page"
 // Preview returns the spaces that a cut with those changes would have, and stores nothing. It takes turns with Upload, Spool
 // and Commit, and the caller closes the result before the next of those.
 func (w *Writer) Preview(changes []page.Change) *page.Overlay {
+	return page.NewOverlay(w.Newest(), changes)
+}
+
+// Newest returns the spaces of the newest cut that is spooled or committed. Later cuts can make their reads fail.
+func (w *Writer) Newest() page.Source {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	from := w.newestLocked()
-	return page.NewOverlay(w.repo.Packs.Spaces(from.manifest, from.index), changes)
+	return w.repo.Packs.Spaces(from.manifest, from.index)
 }
 
 // SizeAfter returns the bytes that a space will have after a change which borrows none. It takes turns as Preview does.

@@ -5,12 +5,11 @@
 **Cause.** A log's file is never synced, and nothing collected its write-back error. Its zeros read as a page's padding. A new worker saves the log in full from that file.
 
 **Fix.** A log keeps a CRC of each page in memory, and checks each read. Each read also collects the file's error, and after one the log writes all its pages again. A cut reads the last page, so an actor that is being saved is mended within a cut, and loses nothing.
-If a page is gone already, the instance ends and its actor fails over from a cut that has the whole log. Until a log is mended its file has the mode that keeps the next worker from opening it. Events, commands' output and the record of past requests are such logs too.
+If a page is gone already and no cut has it, the instance ends and its actor fails over from a cut that has the whole log. Until a log is mended its file has the mode that keeps the next worker from opening it. Events, commands' output and the record of past requests are such logs too.
 
 | Option | Why not |
 |---|---|
 | End the instance at any such error, as a volume does | It undoes work although the host nearly always still has the pages |
-| Read the lost pages from the store | The newest may be in no cut, and the writer has no reader of its own stream |
 | Checksums in the records | A change of format, and a page of zeros still passes for padding |
 
 **Limit.** The sums end with the worker. The next one learns of a failure from the kernel, which forgets it if it evicts the inode between the two workers.
@@ -19,4 +18,4 @@ If a page is gone already, the instance ends and its actor fails over from a cut
 
 **Tests.** `verify_test.go` in `outlog`.
 
-**Left.** A tester showed what that costs an actor with `--interval 0`: a read of its log, or its worker's restart, undid all since its last cut, where 13a1cdef lost only lines. The remedy is to load the saved pages from the store again, and was not built. See `TestKnownALostPageThatIsSavedEndsItsActor`.
+That fix caused [another bug](a-lost-page-of-a-log-ended-its-actor.md).

@@ -66,7 +66,7 @@ func (in *parts) Commands() *command.Set { return in.commands }
 
 func (in *parts) openCommands() error {
 	in.commands = command.NewSet(in.ctx, command.Config{
-		Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom, Clock: in.monotonic, Reachable: in.heard,
+		Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Saved: in.savedLog, Room: in.diskRoom, Clock: in.monotonic, Reachable: in.heard,
 	})
 	return os.MkdirAll(in.path(commandsDir), 0o700)
 }

@@ -53,7 +53,7 @@ func (s *Set) pastLog() *outlog.Log {
 
 func (s *Set) openPastLocked() (err error) {
 	if s.past == nil {
-		s.past, err = s.openLog(pastName, pastLimit)
+		s.past, err = s.openLog(pastName, pastSpace, pastLimit)
 	}
 	return err
 }

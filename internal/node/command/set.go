@@ -67,6 +67,8 @@ type Config struct {
 	Spawn func(context.Context, Spec) (Process, error)
 	// Fail is called if output cannot be kept. It must bar further commits, and not block.
 	Fail func(error)
+	// Saved, if not nil, returns the source of the log that cuts have in a space.
+	Saved func(space string) outlog.Source
 	// Room, if not nil, returns how much more the actor may take of its worker's disk.
 	Room func() int64
 	// Clock is the actor's monotonic one, which stands still while it is suspended. Only a command with a timeout reads it.
@@ -174,7 +176,7 @@ func (s *Set) newCommand(name string) (c *Command, err error) {
 	c = &Command{set: s, writing: make(chan struct{}, 1), changed: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
 	c.unkilled, c.killed = context.WithCancel(c.ctx)
-	c.journal, err = s.openLog(name, journalLimit)
+	c.journal, err = s.openLog(name, spacePrefix+name, journalLimit)
 	return c, err
 }
 
@@ -606,11 +608,14 @@ func (s *Set) Close() {
 }
 
 // openLog opens a log in the set's directory, whose loss fails the set.
-func (s *Set) openLog(name string, limit int64) (*outlog.Log, error) {
+func (s *Set) openLog(name, space string, limit int64) (*outlog.Log, error) {
 	log, err := outlog.Open(filepath.Join(s.config.Dir, name), limit)
 	if err != nil {
 		return nil, err
 	}
 	log.OnLoss(s.config.Fail)
+	if s.config.Saved != nil {
+		log.ReloadFrom(s.ctx, s.config.Saved(space))
+	}
 	return log, nil
 }

@@ -45,11 +45,17 @@ type Log struct {
 	// lost is what onLoss has been told.
 	lost   error
 	onLoss func(error)
+	// gaps has the offsets of the pages that are to be loaded from source, which is nil before ReloadFrom. Reloading is that call's context.
+	gaps      map[int64]bool
+	source    Source
+	reloading context.Context
+	// watchUntil is zero unless a call of watch is due.
+	watchUntil time.Time
 }
 
 // Open opens or creates the log at path, which keeps about limit bytes.
 func Open(path string, limit int64) (*Log, error) {
-	t := &Log{path: path, limit: limit, grown: make(chan struct{}), sums: pageSums{}, writeBackError: room.WriteBackError, onLoss: func(error) {}}
+	t := &Log{path: path, limit: limit, grown: make(chan struct{}), sums: pageSums{}, gaps: map[int64]bool{}, writeBackError: room.WriteBackError, onLoss: func(error) {}}
 	offDisk := isOutdated(path)
 	var err error
 	if offDisk {
@@ -103,6 +109,7 @@ func (t *Log) Load(ctx context.Context, saved page.Space) error {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.sums.extend(p, int64(off))
+		t.watchLocked()
 		return err
 	})
 	t.mu.Lock()
@@ -174,6 +181,7 @@ func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 	t.unspooled = t.unspooled && stream == System
 	t.sums.extend(p, t.end)
 	t.end += int64(len(p))
+	t.watchLocked()
 	close(t.grown)
 	t.grown = make(chan struct{})
 	if start := t.oldestKept(); start > t.start {
@@ -186,7 +194,8 @@ func (t *Log) append(stream Stream, data []byte, mayOverflow bool) error {
 // trimLocked frees what is no longer kept, except what the newest mark has yet to save.
 func (t *Log) trimLocked() error {
 	for _, r := range (page.Ranges{{End: uint64(t.start)}}).Subtract(t.marked.unsaved()) {
-		t.sums.forget(r)
+		forget(t.sums, r)
+		forget(t.gaps, r)
 		if err := t.window.free(r); err != nil {
 			return err
 		}
@@ -224,6 +233,13 @@ func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Rec
 		buffer := buffers.Get()
 		pages := buffer[:min(t.end-off, readSize)]
 		err := t.readLocked(pages, off)
+		if errors.Is(err, errGap) {
+			if err = t.reloadLocked(ctx); err == nil { // The log may have been trimmed meanwhile.
+				t.mu.Unlock()
+				buffers.Put(buffer)
+				continue
+			}
+		}
 		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
 		t.mu.Unlock()
 		if err == nil {
@@ -258,6 +274,10 @@ func (t *Log) Close() {
 	defer t.mu.Unlock()
 	if t.closed {
 		return
+	}
+	if t.source != nil && !t.removed { // The next process could not tell which pages a failure has cost.
+		t.noteWriteBackLocked()
+		_ = t.mendLocked()
 	}
 	t.closed = true
 	close(t.grown)
@@ -295,7 +315,14 @@ func (m Mark) Change(space string) page.Change {
 func (m Mark) ReadAt(p []byte, off int64) (int, error) {
 	m.tape.mu.Lock()
 	defer m.tape.mu.Unlock()
-	if err := m.tape.readLocked(p[:min(int64(len(p)), m.tape.end-off)], off); err != nil {
+	read := func() error { return m.tape.readLocked(p[:min(int64(len(p)), m.tape.end-off)], off) }
+	err := read()
+	if errors.Is(err, errGap) {
+		if err = m.tape.reloadLocked(m.tape.reloading); err == nil {
+			err = read()
+		}
+	}
+	if err != nil {
 		return 0, err
 	}
 	clear(p[min(int64(len(p)), m.end-off):])

@@ -113,6 +113,9 @@ func (t *Log) returnToDisk() {
 }
 
 func (t *Log) returnLocked() error {
+	if len(t.gaps) > 0 { // The next process would trust the new file.
+		return errGap
+	}
 	if room.Of(filepath.Dir(t.path)).Free <= int64(t.keptLocked().Len()) {
 		return unix.ENOSPC
 	}

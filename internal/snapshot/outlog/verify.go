@@ -35,24 +35,26 @@ func (s pageSums) extend(p []byte, off int64) {
 	}
 }
 
-// check compares the pages that were read at off. It learns those that it lacks if the file is trusted, and otherwise fails for them.
-func (s pageSums) check(pages []byte, off int64, trusted bool) error {
+// check returns the offsets of the pages that were read at off and differ. It learns those that it lacks if the file is trusted, and otherwise returns them too.
+func (s pageSums) check(pages []byte, off int64, trusted bool) (changed []int64) {
 	for p := range slices.Chunk(pages, page.Size) {
 		sum := crc32.Checksum(p, castagnoli)
 		if want, known := s[off]; known && sum != want || !known && !trusted {
-			return errChanged
+			changed = append(changed, off)
+		} else {
+			s[off] = sum
 		}
-		s[off] = sum
 		off += page.Size
 	}
-	return nil
+	return changed
 }
 
-func (s pageSums) forget(r page.Range) {
-	maps.DeleteFunc(s, func(off int64, _ uint32) bool { return int64(r.Start) <= off && off < int64(r.End) })
+// forget drops what is known of the pages in r.
+func forget[V any](pages map[int64]V, r page.Range) {
+	maps.DeleteFunc(pages, func(off int64, _ V) bool { return int64(r.Start) <= off && off < int64(r.End) })
 }
 
-// OnLoss has fail called once if the log finds that its file has lost some of it, or cannot be read. No later read succeeds,
+// OnLoss has fail called once if the log finds that its file has lost a page that no cut has, or cannot be read. No later read succeeds,
 // so only an earlier cut has the whole log. Fail must not use the log.
 func (t *Log) OnLoss(fail func(error)) {
 	t.mu.Lock()
@@ -60,7 +62,7 @@ func (t *Log) OnLoss(fail func(error)) {
 	t.onLoss = fail
 }
 
-// readLocked fills p from off, which begins a page. P ends with a page, or with the log.
+// readLocked fills p from off, which begins a page. P ends with a page, or with the log. After errGap it can follow reloadLocked.
 func (t *Log) readLocked(p []byte, off int64) error {
 	if err := t.verifyLocked(p, off); err != nil {
 		return err
@@ -78,15 +80,32 @@ func (t *Log) verifyLocked(p []byte, off int64) error {
 		return err
 	}
 	t.noteWriteBackLocked()
-	if err == nil {
-		err = t.sums.check(p, off, t.failedWrite == nil)
+	if err != nil {
+		return t.loseLocked(err)
 	}
-	if err == nil {
+	changed := t.sums.check(p, off, t.failedWrite == nil)
+	if len(changed) == 0 {
 		return nil
+	} else if t.source == nil {
+		return t.loseLocked(errChanged)
+	}
+	for _, off := range changed {
+		t.gaps[off] = true
+	}
+	if t.failedWrite == nil { // The disk has not told of it, and may have lost other pages.
+		t.failedWrite = errChanged
 	}
 	t.disownLocked()
-	t.lost = fmt.Errorf("the worker's disk has lost a log: %w", errors.Join(err, t.failedWrite))
-	t.onLoss(t.lost)
+	t.watchLocked()
+	return errGap
+}
+
+func (t *Log) loseLocked(cause error) error {
+	if t.lost == nil {
+		t.disownLocked()
+		t.lost = fmt.Errorf("the worker's disk has lost a log: %w", errors.Join(cause, t.failedWrite))
+		t.onLoss(t.lost)
+	}
 	return t.lost
 }
 
@@ -107,20 +126,22 @@ func (t *Log) disownLocked() {
 	_ = t.window.file.Chmod(0o600 | outdated) // A file system that refuses this lets no process open the log for writing.
 }
 
-// mendLocked writes the log again if a write-back has failed. It fails only if the log is lost. A later read repeats what the disk refuses.
+// mendLocked writes the log again if a write-back has failed, and finds its gaps. It does so once more when those are filled.
+// It fails only if the log is lost. A later read repeats what the disk refuses.
 func (t *Log) mendLocked() error {
 	failure := t.failedWrite
 	if failure == nil || t.place != onDisk {
 		return nil
 	}
+	t.watchLocked()
 	err := t.rewriteLocked(t.window)
-	if err == nil && t.failedWrite == failure && t.window.file.Chmod(0o600) == nil { //nolint:errorlint // Each failure is a value of its own.
+	if err == nil && len(t.gaps) == 0 && t.failedWrite == failure && t.window.file.Chmod(0o600) == nil { //nolint:errorlint // Each failure is a value of its own.
 		t.failedWrite = nil
 	}
 	return t.lost
 }
 
-// rewriteLocked checks all that the log keeps, and writes that to a window, which may be its own.
+// rewriteLocked checks all that the log keeps, and writes that to a window, which may be its own. A gap stays one.
 func (t *Log) rewriteLocked(to window) error {
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
@@ -128,7 +149,7 @@ func (t *Log) rewriteLocked(to window) error {
 		end := min(int64(r.End), t.end)
 		for off := max(int64(r.Start), to.first()); off < end; off += readSize {
 			pages := buffer[:min(end-off, readSize)]
-			if err := t.verifyLocked(pages, off); err != nil {
+			if err := t.verifyLocked(pages, off); err != nil && !errors.Is(err, errGap) {
 				return err
 			}
 			if _, err := to.WriteAt(pages, off); err != nil {
