@@ -35,19 +35,26 @@ type MakeRoom struct {
 func (u *Upload) Repeats() bool { return u.repeated != nil }
 
 // repeat uploads the last generation without its dead bytes. It returns nil and no error if that would free too little, or cannot be done.
-// A generation of an earlier instance is left alone, as a commit tells the leader that this one has been saved.
+// The generation may be an earlier instance's, unless the head's marks depend on its number or its manifest.
 func (w *Writer) repeat(ctx context.Context, how MakeRoom) (*Upload, error) {
 	w.mu.Lock()
 	head, base := w.head.Head, w.base
 	sound := w.audited == w.newsOf(head) && len(w.lost) == 0
 	w.mu.Unlock()
 	last := head.Latest()
-	if !sound || last.Cut.Epoch != w.epoch || last.Generation != base.manifest.Generation {
+	if !sound || head.Trial != nil || head.Borrowed() || head.NeverSaved() {
 		return nil, nil
 	}
 	wasteful := w.freeable(base, how.Hold)
 	if len(wasteful) == 0 {
 		return nil, nil
+	}
+	g, err := w.repo.Packs.Open(ctx, last.Manifest)
+	if err != nil || g.Manifest.Generation != base.manifest.Generation {
+		return nil, err
+	}
+	if last.Cut.Epoch != w.epoch { // It is older than all of this epoch's cuts, so a follower's still follows it.
+		last.Cut = heads.CutID{Epoch: w.epoch}
 	}
 	if w.readyCompaction() == nil {
 		if _, err := w.compact(ctx, base, w.fitting(ctx, wasteful)); err != nil {
@@ -57,10 +64,6 @@ func (w *Writer) repeat(ctx context.Context, how MakeRoom) (*Upload, error) {
 	c := w.readyCompaction()
 	if c == nil {
 		return nil, nil
-	}
-	g, err := w.repo.Packs.Open(ctx, last.Manifest)
-	if err != nil {
-		return nil, err
 	}
 	cut := Cut{State: g.State, Needs: g.Manifest.Needs, Footprint: g.Manifest.Footprint, At: g.Manifest.CutAt, Sequence: last.Cut.Sequence}
 	for _, name := range g.Spaces() {
@@ -75,7 +78,8 @@ func (w *Writer) repeat(ctx context.Context, how MakeRoom) (*Upload, error) {
 		return nil, err
 	}
 	u.spooled = &tip{baseline: base} // Later cuts are rebased as on any commit of an earlier one.
-	u.repeated = &heads.Kept{Generation: u.Generation, CutAt: last.CutAt, Lag: last.Lag, Age: max(0, wallclock.Now().Sub(last.Instant())), Manifest: u.ref, Cut: last.Cut}
+	last.Generation, last.Manifest, last.Name, last.Age = u.Generation, u.ref, "", max(0, wallclock.Now().Sub(last.Instant()))
+	u.repeated = &last
 	return u, nil
 }
 

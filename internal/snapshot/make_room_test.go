@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/snapshot/format"
+	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 const crampedPages = 16 * mib / page.Size
@@ -48,6 +49,10 @@ func (p *pair) shedAll() {
 // commitMakingRoom repeats an upload until its own cut is committed. Each repetition before that must hold saved, and is followed by between.
 func (p *pair) commitMakingRoom(saved model, upload func() (*Upload, error), between func()) {
 	before := p.Head()
+	cut := before.Latest().Cut
+	if cut.Epoch != before.Epoch {
+		cut = heads.CutID{Epoch: before.Epoch}
+	}
 	for attempt := range 8 {
 		u, err := upload()
 		if errors.Is(err, blob.ErrFull) {
@@ -64,8 +69,11 @@ func (p *pair) commitMakingRoom(saved model, upload func() (*Upload, error), bet
 			headHolds(p.t, p.all, "a", p.now)
 			return
 		}
-		if was, is := before.Latest(), h.Latest(); is.Name != "" || is.Cut != was.Cut || !is.CutAt.Equal(was.CutAt) || h.Ran != before.Ran {
+		if was, is := before.Latest(), h.Latest(); is.Name != "" || is.Cut != cut || !is.CutAt.Equal(was.CutAt) || h.Ran != before.Ran {
 			p.t.Errorf("the repetition of %+v is %+v", was, is)
+		}
+		if h.Abandoned != before.Abandoned || h.RollbackID != before.RollbackID || h.Latest().Afresh != before.Latest().Afresh {
+			p.t.Errorf("a repetition has made %+v of %+v", h, before)
 		}
 		p.shedAll()
 		headHolds(p.t, p.all, "a", saved)
@@ -130,4 +138,38 @@ func TestDeadBytesGiveWayAfterAWorkersRestart(t *testing.T) {
 			return p.Upload(bg, cut)
 		}, func() {})
 	})
+}
+
+func TestAnEarlierInstancesDeadBytesGiveWay(t *testing.T) {
+	for name, leave := range map[string]func(*heads.Head){
+		"move":     func(*heads.Head) {},
+		"failover": func(h *heads.Head) { h.Abandoned = true },
+		"rollback": func(h *heads.Head) { h.Push(heads.Kept{CutAt: h.Latest().CutAt, Manifest: h.Latest().Manifest}); h.RollbackID = 7 },
+		"restart":  func(h *heads.Head) { h.Kept[len(h.Kept)-1].Afresh, h.RollbackID = true, 7 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p, saved := crampedPair(t)
+				h, err := p.all.Heads.Update(bg, "a", func(h *heads.Head, _ bool) error {
+					h.HandOver(successor)
+					leave(h)
+					return nil
+				})
+				must(t, err)
+				p.instance = resume(t, p.all, h, saved.clone())
+				p.write("m", 0, crampedPages, 101)
+				early := heads.Provisional{Node: successor.Node, Epoch: h.Epoch, Base: h.Latest().Manifest, Kept: h.Latest()}
+				early.Cut = heads.CutID{Epoch: h.Epoch, Sequence: 1}
+				p.commitMakingRoom(saved, func() (*Upload, error) {
+					cut := p.cut()
+					cut.MakeRoom = &MakeRoom{}
+					return p.Upload(bg, cut)
+				}, func() {
+					if !early.Follows(p.Head()) {
+						t.Error("a follower could no longer adopt the instance's first cut")
+					}
+				})
+			})
+		})
+	}
 }

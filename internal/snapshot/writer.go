@@ -220,11 +220,13 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 			return heads.ErrDone
 		}
 		was := *h
-		if !u.Repeats() {
+		h.Push(mine)
+		if u.Repeats() { // A restore of it is still one after that failover or rollback.
+			h.Abandoned, h.RollbackID = was.Abandoned, was.RollbackID
+		} else {
 			h.AddChurn(u.churn)
 			h.Ran = time.Since(w.zero)
 		}
-		h.Push(mine)
 		w.retention.retire(h, opts.Hold, time.Now())
 		if short {
 			h.Shed(wallclock.Now(), opts.Hold)

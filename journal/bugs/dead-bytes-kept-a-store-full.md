@@ -17,9 +17,10 @@ Such repetitions alternate with attempts at the real cut, so they cannot starve 
 
 **Tests.** `make_room_test.go`.
 
-## An earlier instance's generation (open)
+## An earlier instance's generation
 
-Only a generation of the writer's own epoch is repeated. A commit also clears the head's marks of a failover, a rollback and a trial, and an earlier generation may be a restart's or a template's. Whether a repetition may do that was not worked out.
-So an actor stays unsaved if the very first commit after its restore is refused: `TestKnownAnEarlierInstancesDeadBytesKeepTheStoreFull`.
+The first fix repeated only a generation of the writer's own epoch, so an actor stayed unsaved if its very first commit after a restore was refused. A commit clears the head's marks of a failover and a rollback, on which the next restore depends.
+A repetition now keeps those, and the generation's own marks. It gets sequence 0 of the new epoch, so that each of the instance's cuts is newer, and its follower can still commit one.
+Three generations are still not repeated, as the head knows them by their number or manifest: that of a restart until its program runs, a fork's or an import's first, and the files of an actor that was never saved. See `TestAnEarlierInstancesDeadBytesGiveWay`.
 
 **A gap in the first fix.** A tester restarted the worker after the first refusal, and nothing was freed: a new writer had not weighed its packs. See `TestDeadBytesGiveWayAfterAWorkersRestart`.
