@@ -20,7 +20,15 @@ type Purpose struct {
 	eighths int64
 	// part says that it is a part of something large, however small it is.
 	part bool
+	// spare says that it must leave the part of the room beyond [ScarceFrom].
+	spare bool
 }
+
+// ScarceFrom is the share of a directory's room in use from which the rest is kept for checkpoints.
+const ScarceFrom = 0.85
+
+// Spare is the purpose of a copy that its group can do without for now.
+var Spare = Purpose{spare: true}
 
 // The purposes that may take all of their room. A swap is an upload that takes the place of a given object, as a large head does.
 var Upload, Repair, Swap = Purpose{}, Purpose{eighths: 4}, Purpose{eighths: 5}
@@ -59,11 +67,24 @@ func Swamped(used, free int64) bool { return free < -ReserveFor(used)*3/4 }
 // Takes reports whether there is room to upload a blob of this size.
 func (s *Dir) Takes(size int64) bool { return s.fits(size, Upload) == nil }
 
+// SpareRoom returns how many more bytes of [Spare] copies fit.
+func (s *Dir) SpareRoom() int64 {
+	used, free, err := s.Room()
+	if err != nil {
+		return 0
+	}
+	return max(0, spareRoom(used, free))
+}
+
+func spareRoom(used, free int64) int64 { return free - int64((1-ScarceFrom)*float64(max(0, used+free))) }
+
 func (s *Dir) fits(size int64, why Purpose) error {
 	used, free, err := s.Room()
 	switch {
 	case err != nil:
 		return err
+	case why.spare:
+		free = spareRoom(used+s.promised.Load(), free)
 	case why.Leave > 0 && free >= 0 && free-size < why.Leave:
 		return catalog.ErrSpokenFor
 	case why.eighths > 0:

@@ -14,7 +14,7 @@ import (
 )
 
 // The shares of a node's room in use from which the store is [blob.Short] and [blob.Scarce] of it.
-const shortFrom, scarceFrom = 0.75, 0.85
+const shortFrom, scarceFrom = 0.75, blobdir.ScarceFrom
 
 // The whole store's room is left out of one measurement for each nodesPerSkip nodes, so that its cost does not grow with them. Their news is far older anyway.
 const nodesPerSkip = 32
@@ -27,7 +27,7 @@ func (svc *Service) MeasureRoom(workers []room.Account) {
 		return // Writes report it.
 	}
 	used := blobs + int64(svc.local.DB.Metrics().DiskSpaceUsage())
-	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
+	mine := member.Fill{Share: float64(used) / float64(used+max(free, 0)), Full: !svc.blobs.Takes(0), Used: used, Free: free, Owed: owed, Deferred: svc.keeper.Deferred(), Apart: svc.blobs.Shards().Used() + svc.shards.Owed()}
 	// Workers refuse their actors' writes long before the disk is full, and collection takes seconds. So history and dead bytes
 	// go once the workers have less to spare than all replicas take, which may all lie on that disk.
 	if slices.ContainsFunc(workers, func(a room.Account) bool { return a.Spare < roster.Copies*used }) {

@@ -240,12 +240,12 @@ func (v *View) adopt(r *roster.Roster) {
 	v.local.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members), "groups", len(r.Placement))
 }
 
-// Room returns what the node has left once it has all its copies. One that has not told yet is taken to have plenty.
+// Room returns what the node has left once it has all the copies that it will take. One that has not told yet is taken to have plenty.
 func (f Fill) Room() float64 {
 	if f.Used == 0 {
 		return math.Inf(1)
 	}
-	return float64(f.Free - f.Owed)
+	return float64(f.Free - f.Owed + f.Deferred)
 }
 
 // A Fill says how full a node is. It travels with the gossip.
@@ -258,6 +258,8 @@ type Fill struct {
 	Used, Free int64
 	// Owed is the part of Free that will go to copies which the node lacks.
 	Owed int64 `cbor:",omitempty"`
+	// Deferred is the part of Owed that waits for more room than the node has.
+	Deferred int64 `cbor:",omitempty"`
 	// Apart is the part of Used that does not move with the groups.
 	Apart int64 `cbor:",omitempty"`
 	// Dead is the part of Apart that is deleted, and not yet freed.

@@ -41,6 +41,28 @@ func (v *View) Arbiter(group int) roster.NodeID {
 	return arbiter
 }
 
+// Spare implements replicator.Store. A node that leaves is waited for, so its copies are never spare.
+func (v *View) Spare(group int) bool {
+	r := v.roster.Load()
+	silent := func(m roster.Member) bool { return m.Away && !m.Leaving }
+	if !slices.ContainsFunc(r.Members, silent) {
+		return false
+	}
+	arbiter, _ := r.OverflowOf(group)
+	replaces, sound := false, 0
+	for _, replica := range v.Seats(group).Voters {
+		switch m, known := r.ByID(roster.NodeOf(replica)); {
+		case m.ID == v.local.Self.ID:
+			return false
+		case silent(m):
+			replaces = true
+		case known && m.ID != arbiter && v.local.Mesh.Alive(m.ID) && !v.Stuck(m.ID) && !v.FillOf(m.ID).Full:
+			sound++
+		}
+	}
+	return replaces && sound >= catalog.MinCopies
+}
+
 // Excused implements replicator.Store.
 func (v *View) Excused(group int, index uint64) bool {
 	r := v.roster.Load()

@@ -159,10 +159,13 @@ func (k *Keeper) keepBatch(args []writeArgs, bytes [][]byte) []catalog.Code {
 	codes := make([]catalog.Code, len(args))
 	var records []blobdir.Record
 	for i, a := range args {
-		if k.Host.Replica(a.Group) == a.Replica {
-			records = append(records, blobdir.Record{Group: a.Group, Extent: a.Extent, Bytes: bytes[i]})
-		} else {
+		switch {
+		case k.Host.Replica(a.Group) != a.Replica:
 			codes[i] = catalog.ErrUnavailable
+		case k.Store.Spare(a.Group) && k.BlobDir.SpareRoom() <= a.Extent.Size:
+			codes[i] = catalog.ErrFull
+		default:
+			records = append(records, blobdir.Record{Group: a.Group, Extent: a.Extent, Bytes: bytes[i]})
 		}
 	}
 	if err := k.BlobDir.Append(records, blobdir.Upload); err != nil {

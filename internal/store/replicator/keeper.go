@@ -33,6 +33,8 @@ type Store interface {
 	// Excused reports whether the placement, knowing this node, puts a group's blobs on others, which it
 	// asks: all must answer, have their seats, and have had every blob as of an index or later.
 	Excused(group int, index uint64) bool
+	// Spare reports whether this node has yet to take a silent one's vote in a group, which has enough sound nodes without either.
+	Spare(group int) bool
 	// Stuck reports whether a node has said that its disk is full or hangs.
 	Stuck(node roster.NodeID) bool
 }

@@ -134,6 +134,18 @@ func (l *Ledger) lacking() (bytes int64) {
 	return bytes
 }
 
+func (l *Ledger) lackingByGroup() map[int]int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bytes := map[int]int64{}
+	for g, a := range l.accounts {
+		if a.lacking > 0 {
+			bytes[g] = a.lacking
+		}
+	}
+	return bytes
+}
+
 // report books a repair, and reports whether that is news.
 func (l *Ledger) report(group int, w want) (news bool) {
 	l.with(group, func(a *account) {

@@ -223,7 +223,11 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	} else if !needed || err != nil {
 		return err
 	}
-	if err = k.fetch(ctx, group, w, blobdir.Repair); errors.Is(err, catalog.ErrFull) && k.inherits(group, w) {
+	why := blobdir.Repair
+	if !w.damaged {
+		why = k.purpose(group, why)
+	}
+	if err = k.fetch(ctx, group, w, why); errors.Is(err, catalog.ErrFull) && k.inherits(group, w) {
 		return k.takeOver(ctx, group, w)
 	}
 	return err

@@ -231,8 +231,9 @@ func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 		why = blobdir.Swap
 	}
 	if args.Leave > 0 {
-		why.Leave = args.Leave + k.Owed()
+		why.Leave = args.Leave + k.Due()
 	}
+	why = k.purpose(args.Group, why)
 	return k.BlobDir.Write(args.Group, args.Extent, why, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
 }
 

@@ -117,7 +117,7 @@ func (k *Keeper) store(args relayArgs, r blobdir.Record) (holder uint64, _ error
 	defer k.storing.Delete(r.Blob)
 	why := blobdir.Upload
 	if leave := args.Plan.Leave; leave != nil && leave[args.Slot] > 0 {
-		why.Leave = leave[args.Slot] + k.copies.Owed() + k.Owed()
+		why.Leave = leave[args.Slot] + k.copies.Due() + k.Owed()
 	}
 	if !args.Plan.Code.IsCopies() {
 		if k.disk.Has(r.Group, r.Blob) {
