@@ -78,7 +78,8 @@ func (in *saver) upload(ctx context.Context, s *save.Step, store func(context.Co
 	if err = cmp.Or(group.Wait(), errors.Join(in.volume.Err(), in.checkKills())); err != nil {
 		return nil, err
 	}
-	if in.callerOf(s.Job).last != nil { // Once its commit has begun, the instance never runs again.
+	if last := in.callerOf(s.Job).last; last != nil { // Once its commit has begun, the instance never runs again.
+		last.readable <- upload.Kept()
 		err = in.writer.Load().Vet(ctx, upload, in.storeAgain(s.Cut))
 	}
 	return upload, err

@@ -28,10 +28,27 @@ type departure struct {
 type lastCut struct {
 	// quiet is called just before the actor stops.
 	quiet func()
+	// readable gets the generation that the cut would be, once another worker can rebuild that.
+	readable chan heads.Kept
+	// held is closed once the cut can be committed. Until then, giveUp ends its job.
+	held   chan struct{}
+	giveUp context.CancelCauseFunc
 	// committing bounds the commit, until endCommit says that another has made it.
 	committing context.Context
 	endCommit  context.CancelCauseFunc
 	*submission
+}
+
+// awaitHeld returns once the cut can be committed, or why it cannot.
+func (c *lastCut) awaitHeld(ctx context.Context) error {
+	select {
+	case <-c.held:
+		return nil
+	case <-c.done:
+		return c.outcome.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // A submission is a job that the machine has been given.
@@ -87,6 +104,8 @@ func (s *submission) await(ctx context.Context) error {
 func (in *Instance) endHandover(resume func() error) (err error) {
 	d := in.departure
 	if d != nil && d.last != nil {
+		d.last.giveUp(save.ErrCalledOff)
+		_ = d.last.awaitHeld(context.Background()) // Only a cut that is held can be called off.
 		in.tell((*save.Machine).CallOff)
 		<-d.last.done
 		d.last.endCommit(nil)
@@ -134,34 +153,41 @@ func (in *Instance) Depart(ctx context.Context) error {
 	return in.flush(ctx)
 }
 
-// Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
-// make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
+// Cut stops the actor and uploads all that it has done. It returns the generation that Commit would make of that, as soon as
+// another worker can rebuild it. Quiet is called just before the actor stops, perhaps more than once. Whatever
 // the outcome, the actor may stay stopped until Thaw. Precondition: Depart has just worked.
 func (in *Instance) Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error) {
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
-	defer cancel()
-	c, held := &lastCut{quiet: quiet}, make(chan heads.Kept, 1)
+	c := &lastCut{quiet: quiet, readable: make(chan heads.Kept, 1), held: make(chan struct{})}
 	c.committing, c.endCommit = context.WithCancelCause(in.ctx)
-	job := &save.Job{Purpose: save.Last, Caller: caller{ctx: ctx, target: beside, last: c}, Held: func(kept heads.Kept) { held <- kept }}
-	c.submission = in.submit(ctx, job)
+	// The job goes on beside the target's rebuild, and so outlasts ctx.
+	uploading, giveUp := context.WithCancelCause(in.ctx)
+	c.giveUp = giveUp
+	defer context.AfterFunc(ctx, func() { giveUp(context.Cause(ctx)) })()
+	uploading, uploaded := blob.WhileAdvancing(uploading, heldUpload)
+	c.submission = in.submit(uploading, &save.Job{Purpose: save.Last, Caller: caller{ctx: uploading, target: beside, last: c}, Held: func(heads.Kept) {
+		uploaded()
+		close(c.held)
+	}})
 	select {
-	case kept := <-held:
+	case kept := <-c.readable:
 		in.departure.last = c
 		return kept, nil
 	case <-c.done:
+		giveUp(nil)
 		c.endCommit(nil)
 		return heads.Kept{}, c.outcome.Err
 	}
 }
 
 // Fence takes the instance's lease away, so that it stays frozen and cut off even if the worker dies.
-// After a Cut, it fails unless that cut holds all that the actor has done.
+// After a Cut, it fails unless that cut holds all that the actor has done, and can be committed.
 func (in *Instance) Fence(ctx context.Context) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if in.departure != nil && in.departure.last != nil {
+		if err := in.departure.last.awaitHeld(ctx); err != nil {
+			return err
+		}
 		if err := in.admit(""); err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func (l *life) start(o *Order) {
 		case cut.Follows(seen):
 			l.adopt(o, seen, cut)
 		case handed && seen.Unrun && l.state == Frozen: // If that fails, the copy stays.
-			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self}, swapped)
+			l.do(Step{Kind: Accept, Epoch: epoch, Owner: self, Head: seen, Tag: r.Tag}, swapped)
 		case handed:
 			l.launch(seen, Plan{Why: why})
 		default:
@@ -143,7 +143,7 @@ func (l *life) prepare(o *Order) {
 	if l.state == Gone {
 		l.become(Starting)
 	}
-	l.do(Step{Kind: Read, TakesOver: o.Cut.Generation == 0}, func(r Result) {
+	l.do(Step{Kind: Read, TakesOver: o.Cut.Generation == 0, Epoch: o.Epoch, Cut: heads.Provisional{Kept: o.Cut}}, func(r Result) {
 		plan, keep := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}, moveLife
 		if o.Cut.Generation == 0 {
 			plan.From, plan.Why, keep = successorOf(r.Head, r.Provisional), Recovery, standbyLife

@@ -14,10 +14,12 @@ type StepKind string
 // Steps on the store. Each gives up after some seconds, and may then still land.
 const (
 	// Read returns the head and, if it TakesOver, the provisional cut that the worker has for it.
+	// With the Cut of a move, it may return the head that the last Warm has seen, if Cut is the next generation of that one in Epoch.
 	Read StepKind = "read"
 	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that. If it is Unheard, it is heads.Table.ClaimUnheard.
 	Claim StepKind = "claim"
 	// Accept swaps a head that says that Owner has not run Epoch for one that says that it may have, and returns that.
+	// If it has a Tag, that head is Head.
 	Accept StepKind = "accept"
 	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
 	Reclaim StepKind = "reclaim"
@@ -43,7 +45,7 @@ const (
 	Round StepKind = "round"
 	// Cut stops it, uploads all that it has done, and returns the generation that this would be.
 	Cut StepKind = "cut"
-	// Fence keeps it from running even if the worker dies, and fails if it has run since a Cut.
+	// Fence keeps it from running even if the worker dies, and fails if it has run since a Cut, or if the store has lost any of that.
 	Fence StepKind = "fence"
 	// Commit commits the Cut and gives the head to Owner, or suspends the actor. It waits out an outage of the store.
 	Commit StepKind = "commit"
@@ -72,6 +74,8 @@ type Step struct {
 	Owner heads.Owner
 	Plan  Plan
 	Cut   heads.Provisional
+	// Tag is what a Read has returned with Head, or empty.
+	Tag string
 	// TakesOver says that a Read is for a Start or a standby.
 	TakesOver bool
 	// Unheard marks the Claim and the Thaw of an adoption.
@@ -102,6 +106,8 @@ type Step struct {
 type Result struct {
 	Head heads.Head
 	Cut  heads.Kept
+	// Tag is the store's for the Head of a Read that TakesOver.
+	Tag string
 	// Provisional is zero unless a Read has found one, or an Upload has stored it.
 	Provisional heads.Provisional
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the

@@ -66,6 +66,8 @@ type Copy struct {
 	used    time.Time
 	standby *restore.Helpers
 	purpose purpose
+	// warmed is the head whose generation the last Warm has fetched, or zero.
+	warmed heads.Head
 	// followed is its size, if it is that of a followed actor.
 	followed uint64
 	intake   intake
@@ -97,6 +99,11 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 	// Before the first round, the memory of an actor that is ahead of its generation is about to be stored anew.
 	// After one, a later cut only shows that this worker is also the follower.
 	c.stocked = err == nil
+	if c.stocked {
+		s.mu.Lock()
+		c.warmed = head
+		s.mu.Unlock()
+	}
 	if c.stocked && (endsRound || !c.cache.Provisional().Follows(head)) {
 		c.memory.update(ctx, saved, head.Spec.Memory)
 	}
@@ -107,6 +114,16 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 		s.Wave.AwaitTurn(ctx, id)
 	}
 	return err
+}
+
+// WarmedHead returns the head whose generation the last [Set.Warm] of an actor has fetched, or the zero value.
+func (s *Set) WarmedHead(id string) heads.Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[id]; c != nil {
+		return c.warmed
+	}
+	return heads.Head{}
 }
 
 // familyPrefix begins the name, in place of an actor's ID, of the copy that the forks of one ancestor share.

@@ -125,7 +125,17 @@ func (t *Table) Depose(ctx context.Context, id string, epoch uint64, node string
 
 // Accept notes that an owner is about to run the epoch that it was handed or has claimed. It returns [ErrFenced] if the head is not its any more.
 func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner) (Head, error) {
-	return t.Update(ctx, id, func(h *Head, _ bool) error {
+	return t.Update(ctx, id, accept(epoch, owner))
+}
+
+// AcceptSeen is [Table.Accept] for the owner and the epoch of a head that the caller has just read. It spares a second reading.
+func (t *Table) AcceptSeen(ctx context.Context, seen Tagged) (Head, error) {
+	now, err := t.Swap(ctx, seen, nil, accept(seen.Epoch, seen.Owner))
+	return now.Head, err
+}
+
+func accept(epoch uint64, owner Owner) Edit {
+	return func(h *Head, _ bool) error {
 		if !h.HeldBy(owner, epoch) {
 			return ErrFenced
 		}
@@ -134,7 +144,7 @@ func (t *Table) Accept(ctx context.Context, id string, epoch uint64, owner Owner
 		}
 		h.Unrun, h.aside = false, true
 		return nil
-	})
+	}
 }
 
 // Suspend marks an actor that has no owner as one that should not run, and stores why in the same swap.
