@@ -139,9 +139,9 @@ func (in *saver) noteSpoolEvicted() {
 
 // spoolCut makes the captured cut the newest provisional one, and begins to send it to the follower.
 func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
-	c, ctx, writer := in.captured, in.ctx, in.writer.Load()
-	in.client().Captured(ctx, sizeOf(c.changes))
-	d := in.feed.Begin(ctx, c.HostFiles)
+	c, writer := in.captured, in.writer.Load()
+	ctx := in.client().Captured(in.ctx, sizeOf(c.changes))
+	d := in.feed.Begin(in.ctx, c.HostFiles)
 	filesSaved := in.saveHostFilesBeside(c.HostFiles)
 	in.noteStoredFiles()
 	var offer *snapshot.Offer

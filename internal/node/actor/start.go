@@ -54,6 +54,9 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	defer h.scheduler.Restoring()()
+	if plan.Why == life.Recovery && plan.From.Generation > 0 {
+		defer h.scheduler.FailingOver()()
+	}
 	if err := in.rebuild(ctx, plan); err != nil {
 		in.End(err)
 		return nil, err

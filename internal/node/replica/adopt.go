@@ -169,6 +169,7 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	if c.cache.Provisional().Manifest != cut.Manifest {
 		return cut, errors.New("the follower no longer has that cut")
 	}
+	defer s.Scheduler.FailingOver()()
 	var stored heads.Provisional
 	var stats snapshot.Stats
 	group, storing := errgroup.WithContext(ctx)

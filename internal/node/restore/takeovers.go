@@ -24,9 +24,9 @@ type takeoverLink struct {
 }
 
 func (l takeoverLink) Enter(ctx context.Context, size int) (time.Duration, func(blob.Result), error) {
-	queue := &l.wave.takeovers // It has one turn, which is to wait for the link itself.
-	queue.await(ctx, l.due)
-	defer queue.update(func() { queue.free++ })
+	queue := l.wave.takeovers // It has one turn, which is to wait for the link itself.
+	queue.Acquire(ctx, l.due)
+	defer queue.Release()
 	return l.Link.Enter(ctx, size)
 }
 

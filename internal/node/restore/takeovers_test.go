@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -70,7 +71,7 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, order := NewWave(), make(chan string, 2)
-		w.decoders.free = 1
+		w.decoders.Queue = edf.New(1)
 		busy := w.decoders.after(0)(t.Context())
 		work := func(ctx context.Context, name string) {
 			defer page.AwaitProcessor(ctx)()

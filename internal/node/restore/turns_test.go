@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/base/page"
 )
 
@@ -37,7 +38,7 @@ func TestLoadsTakeTurnsByTheWorkAtStake(t *testing.T) {
 		"nothing starves":                      {hotMemoryDelay, idleMemoryDelay, idleMemoryDelay + time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			q := &turns{free: 4}
+			q := &turns{Queue: edf.New(4)}
 			var large sync.WaitGroup
 			large.Go(func() { timeLoad(q.after(c.first), 8000) })
 			time.Sleep(10 * time.Millisecond)
@@ -51,7 +52,7 @@ func TestLoadsTakeTurnsByTheWorkAtStake(t *testing.T) {
 
 func TestHotMemoryStaysAheadOfFilesThroughThousandsOfRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &turns{free: 4}
+		q := &turns{Queue: edf.New(4)}
 		var volumes sync.WaitGroup
 		for range 7 {
 			volumes.Go(func() { timeLoad(q.after(filesDelay), 2400) })
@@ -65,15 +66,15 @@ func TestHotMemoryStaysAheadOfFilesThroughThousandsOfRequests(t *testing.T) {
 
 func TestALoadThatHangsOrIsCalledOffKeepsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &turns{free: 1}
+		q := &turns{Queue: edf.New(1)}
 		hung := q.after(0)(t.Context())
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
 		q.after(0)(ended)()
 		began := time.Now()
 		q.after(0)(t.Context())()
-		if hung(); time.Since(began) != longestTurn || q.free != 1 {
-			t.Errorf("the next waited for %v, and %d turns are free", time.Since(began), q.free)
+		if hung(); time.Since(began) != longestTurn || q.Free() != 1 {
+			t.Errorf("the next waited for %v, and %d turns are free", time.Since(began), q.Free())
 		}
 	})
 }

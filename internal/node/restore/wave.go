@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/sched"
@@ -51,10 +52,10 @@ func NewWave() *Wave {
 	return &Wave{
 		backfills: semaphore.NewWeighted(int64(max(1, processors/processorsPerBackfill))),
 		onDemand:  semaphore.NewWeighted(maxOnDemand),
-		turns:     turns{free: max(fewestTurns, processors)},
-		takeovers: turns{free: 1},
-		storers:   turns{free: max(2, processors/2), longest: longestDecoding},
-		decoders:  turns{free: max(2, processors-1), longest: longestDecoding},
+		turns:     turns{Queue: edf.New(max(fewestTurns, processors))},
+		takeovers: turns{Queue: edf.New(1)},
+		storers:   turns{Queue: edf.New(max(2, processors/2)), longest: longestDecoding},
+		decoders:  turns{Queue: edf.New(max(2, processors-1)), longest: longestDecoding},
 	}
 }
 

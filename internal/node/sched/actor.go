@@ -116,6 +116,8 @@ type Actor struct {
 	// size is the bytes expected of the present or next cut, of which it has sent and paid so many.
 	size, sent uint64
 	paid       float64
+	// grown is by about how many stored bytes it has grown since its last cut, as far as the plan has heard.
+	grown uint64
 	// Running averages of a cut's time, its pause, the time from its start to its commit, and a small one's time in the store.
 	effort, pause, latency, storing time.Duration
 

@@ -18,7 +18,7 @@ const (
 	longCut = 250 * time.Millisecond
 	// patience is the longest that a job gives way to restores, moves and requests, or to a large cut that sends nothing yet.
 	patience = 5 * time.Second
-	// In a storm of failovers, a routine cut waits for stormPatience at most. Afterwards they come back over stormWake.
+	// A routine commit gives way to failovers, here or in a storm, for stormPatience at most. After a storm they come back over stormWake.
 	stormPatience, stormWake = 15 * time.Second, 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
@@ -32,6 +32,10 @@ const (
 	followerRate = 400e6
 	// Cuts of over burstSize make a burst. Much of what it writes is gone at its end, so its commit waits for that, for burstPatience at most.
 	burstSize, burstPatience = 16 << 20, 15 * time.Second
+	// Such a cut is also heavy. One is encoded for every processorsPerEncoder, among those within peerRatio of its size, for longestEncoding at most.
+	processorsPerEncoder, peerRatio, longestEncoding = 16, 4, 10 * time.Second
+	// At the compressors it gives way to smaller ones that are captured within the time which it would take at encodeRate.
+	encodeRate = 100e6
 	// A cut waits commitGrace at most to be committed at once, which spares it the spool.
 	commitGrace = 300 * time.Millisecond
 	// A follower that has lagged counts as lagging for lagMemory, if it is sent nothing more.
@@ -80,6 +84,12 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     wait for that, and hold others up for 5 s at most. A cut of over 4 MiB also waits until the other large ones have under
 //     two windows of uploads left to send. One that fits in two windows never waits for one that does not. Its size is
 //     estimated from the last cut and the actor's growth. One cut begins for every two processors.
+//   - Who is encoded first? Cuts of up to 16 MiB, which never wait for larger ones. Of the larger ones that have a follower, one
+//     runs for every 16 processors, the oldest first. It keeps its turn for 0.7 s of its capture and 10 s of its encoding at
+//     most, and only against cuts of about its size. Routine commits from the spool and compaction come last.
+//   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, and up to 5 s if it
+//     idles or the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is congested, and so does
+//     compaction. Those that have begun send one pack at a time.
 //   - Who is sent first? Cuts of up to 4 MiB, which never wait for larger ones; then host files; then larger cuts, in turn;
 //     then routine commits of cuts that a follower has, one by one and small ones first; then compaction. Heads and leases
 //     never queue. If nothing gets through for 45 s, the checkpoints that wait are refused.

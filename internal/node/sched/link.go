@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -27,8 +28,13 @@ type ranker func(*Transfer)
 
 type rankerKey struct{}
 
-// InBackground gives the lowest rank to the transfers made under the result.
-func InBackground(ctx context.Context) context.Context { return WithRank(ctx, Background) }
+// InBackground gives the lowest rank to the transfers made under the result, and to its frames at the compressors.
+func InBackground(ctx context.Context) context.Context {
+	return edf.WithDue(WithRank(ctx, Background), behindCuts)
+}
+
+// behindCuts is the deadline of a frame that gives way to cuts, though not for ever.
+func behindCuts() time.Time { return time.Now().Add(patience) }
 
 // WithRank gives a rank to the transfers made under the result.
 func WithRank(ctx context.Context, rank Rank) context.Context {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -47,6 +48,18 @@ func (s *Scheduler) update(tell func(now time.Time)) {
 func (s *Scheduler) Restoring() (done func()) {
 	s.update(func(time.Time) { s.plan.Restoring(1) })
 	return sync.OnceFunc(func() { s.update(func(time.Time) { s.plan.Restoring(-1) }) })
+}
+
+// FailingOver puts a failover's rebuild or upload ahead of routine work, until done is called.
+func (s *Scheduler) FailingOver() (done func()) {
+	count := func(change int) {
+		s.update(func(now time.Time) {
+			s.plan.FailingOver(now, change)
+			s.Uploads.update(func() { s.Uploads.window.Yield(s.plan.failovers > 0) })
+		})
+	}
+	count(1)
+	return sync.OnceFunc(func() { count(-1) })
 }
 
 // SetRates is [Plan.SetRates].
@@ -128,9 +141,14 @@ func (c *Client) Begin(grown uint64) bool {
 // Hurry is [Plan.Hurry].
 func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, c.a) }) }
 
-// Captured is [Plan.Captured]. The cut's uploads must be made under the context that it returns.
+// Captured is [Plan.Captured]. The cut must be encoded and uploaded under the context that it returns.
 func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
-	c.s.update(func(now time.Time) { c.s.plan.Captured(now, c.a, size) })
+	var due time.Time
+	c.s.update(func(now time.Time) {
+		c.s.plan.Captured(now, c.a, size)
+		due = c.a.CutDue()
+	})
+	ctx = edf.WithDue(ctx, func() time.Time { return due })
 	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
@@ -140,11 +158,23 @@ func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
 
 // Committing returns the context for the uploads of a provisional cut's commit. Awaited reports whether somebody waits for that, and must not block.
 func (c *Client) Committing(ctx context.Context, awaited func() bool) context.Context {
-	return context.WithValue(ctx, rankerKey{}, ranker(func(t *Transfer) {
+	rank := func(t *Transfer) {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
 		c.s.plan.RankCommit(time.Now(), c.a, t, awaited())
-	}))
+	}
+	ctx = edf.WithDue(ctx, func() time.Time {
+		var t Transfer
+		rank(&t)
+		switch t.Rank {
+		case Small:
+			return time.Time{}
+		case Followed:
+			return behindCuts()
+		}
+		return time.Now()
+	})
+	return context.WithValue(ctx, rankerKey{}, ranker(rank))
 }
 
 // End is [Plan.End].

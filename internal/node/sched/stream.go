@@ -71,7 +71,7 @@ func (p *Plan) RankCommit(now time.Time, a *Actor, t *Transfer, awaited bool) {
 	case awaited || a.asked || !a.followed || a.Lags(now):
 		t.Rank, t.Due = Large, time.Time{}
 	default:
-		t.Rank, t.Due = Followed, c.began.Add(time.Duration(float64(c.size)/yieldRate*float64(time.Second)))
+		t.Rank, t.Due = Followed, c.began.Add(timeFor(c.size, yieldRate))
 	}
 }
 
@@ -211,13 +211,16 @@ func (a *Actor) streamDue(due time.Time, followerPeriod time.Duration) time.Time
 	return due
 }
 
-// schedule sets the times of the actor's next cut and commit.
-func (a *Actor) schedule(now time.Time, affordable, followerPeriod time.Duration, r Rates) {
+// schedule sets the times of the actor's next cut and commit. Unless yieldsFrom is zero, its commits have given way to failovers since then.
+func (a *Actor) schedule(now time.Time, affordable, followerPeriod time.Duration, r Rates, yieldsFrom time.Time) {
 	a.costly = r.Commit > 0
 	due := a.due(affordable)
 	a.deadline, a.commitFrom, a.spools = due, time.Time{}, false
 	if a.streams() {
 		a.streamAt, a.commitFrom = a.streamDue(due, followerPeriod), a.commitDue(now, r)
+		if !yieldsFrom.IsZero() {
+			a.commitFrom = later(a.commitFrom, later(yieldsFrom, a.committed).Add(stormPatience))
+		}
 		if a.streamAt.Before(due) {
 			due = a.streamAt
 		}

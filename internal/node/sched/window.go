@@ -45,6 +45,8 @@ type Window struct {
 	quickest, usual time.Duration
 	flying          [ranks]int
 	waiting         [ranks][]*Transfer
+	// yields holds the ranks from Followed on to one transfer each.
+	yields bool
 }
 
 // NewUploads returns a window that keeps commits quick.
@@ -72,6 +74,9 @@ func (w *Window) PackSize() int { return min(int(w.size)/packsInWindow, w.larges
 func (w *Window) Fit(widest, largestPack int) {
 	w.size, w.widest, w.largestPack = min(w.size, float64(widest)), float64(widest), largestPack
 }
+
+// Yield says whether routine commits and compaction leave the link to a failover.
+func (w *Window) Yield(yields bool) { w.yields = yields }
 
 // Grace returns how much longer than on an idle store a transfer may take before it counts as lost.
 func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
@@ -102,7 +107,7 @@ func (w *Window) Next() *Transfer {
 		if t.Rank != Small {
 			used += w.flying[Chained] + w.flying[Large] + w.flying[Followed] + w.flying[Background]
 		}
-		if w.flying[rank] == 0 || !ahead && used+t.Size <= int(w.size) {
+		if w.flying[rank] == 0 || !ahead && (!w.yields || t.Rank < Followed) && used+t.Size <= int(w.size) {
 			w.waiting[rank], w.flying[rank] = queue[1:], w.flying[rank]+t.Size
 			return t
 		}

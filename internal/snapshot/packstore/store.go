@@ -8,8 +8,7 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/stet-run/stet/internal/base/edf"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/base/version"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -21,7 +20,7 @@ import (
 type Store struct {
 	store blob.Store
 	// compressors leaves processors free for the pauses of other actors.
-	compressors *semaphore.Weighted
+	compressors *edf.Queue
 	// Heads and leases use neither link, so that they never wait behind data.
 	uploads, downloads blob.Link
 	cache              string     // a directory, or empty
@@ -39,7 +38,7 @@ type Store struct {
 
 // New returns the pack store in s.
 func New(s blob.Store) *Store {
-	return &Store{store: s, notice: &notice{}, keys: &keyring.Cluster{}, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Store{store: s, notice: &notice{}, keys: &keyring.Cluster{}, uploads: blob.Direct, downloads: blob.Direct, compressors: edf.New(max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
 // WithLinks returns a store whose packs wait for their turn on these links.
@@ -176,12 +175,13 @@ func (ps *Store) Overwrite(ctx context.Context, key string, data []byte) error {
 	}
 }
 
-// Compressing runs work once a processor can be spared for it. It fails only if ctx ends first.
+// Compressing runs work once a processor can be spared for it, in the order of [edf.Due]. It fails only if ctx ends first.
 func (ps *Store) Compressing(ctx context.Context, work func()) error {
-	if err := ps.compressors.Acquire(ctx, 1); err != nil {
+	ps.compressors.Acquire(ctx, edf.Due(ctx))
+	defer ps.compressors.Release()
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	defer ps.compressors.Release(1)
 	defer priority.GiveWay()()
 	work()
 	return nil

@@ -1,0 +1,65 @@
+package sched
+
+import "time"
+
+// This file shares the worker's compressors. Heavy cuts that were encoded together would all end late, so they take turns, the oldest first.
+// They wait before their capture, which makes them younger. Frames then get the compressors by their jobs' deadlines. See journal/admitting-cuts.md.
+
+// expected returns the bytes of the actor's present cut, or an estimate of those before its capture. Growth is not expected to repeat.
+func (a *Actor) expected() uint64 {
+	if a.phase == uploading {
+		return a.size
+	}
+	return uint64(a.rewritten[1]) + a.grown
+}
+
+// heavy reports whether the actor's present or next cut takes turns with others. One without a follower waits for the link instead.
+func (a *Actor) heavy() bool { return a.streams() && a.expected() > burstSize }
+
+// encoding reports whether the actor's cut has such a turn. A capture that lasts waits for a disk, and leaves the compressors idle.
+func (a *Actor) encoding(now time.Time) bool {
+	switch {
+	case a.phase == waiting || !a.heavy() || a.awaited():
+		return false
+	case a.phase == uploading:
+		return now.Sub(a.captured) < longestEncoding
+	}
+	return now.Sub(a.began) < aim
+}
+
+// awaited reports whether the present cut is for a move or a request.
+func (a *Actor) awaited() bool { return a.hurried || a.answering && !a.provisional }
+
+// takeTurn reports whether a cut that is due may begin. Only cuts of about its size hold it up: it passes far larger ones at the compressors,
+// and far smaller ones pass it. A cut that has to wait keeps younger ones waiting too, so that none starves.
+func (r *room) takeTurn(a *Actor) bool {
+	if !a.heavy() {
+		return true
+	}
+	size, peers := a.expected(), 0
+	for _, other := range r.encoding {
+		if other <= peerRatio*size && size <= peerRatio*other {
+			peers++
+		}
+	}
+	if peers >= r.encoders {
+		r.encoding = append(r.encoding, size)
+	}
+	return peers < r.encoders
+}
+
+// CutDue returns the deadline of the frames of a cut that has been captured. A light cut's is zero.
+func (a *Actor) CutDue() time.Time {
+	switch {
+	case a.size <= burstSize:
+		return time.Time{}
+	case a.awaited():
+		return a.captured
+	}
+	return a.captured.Add(timeFor(a.size, encodeRate))
+}
+
+// timeFor returns how long so many bytes take at a rate.
+func timeFor(bytes uint64, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
