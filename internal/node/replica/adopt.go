@@ -172,9 +172,11 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	defer s.Scheduler.FailingOver()()
 	var stored heads.Provisional
 	var stats snapshot.Stats
+	upload := s.Wave.NewTakeover(s.Scheduler.Takeovers, c.cache.Spooled())
+	defer upload.Done()
 	group, storing := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		stored, stats, err = c.cache.Store(s.Wave.Storing(storing), claimed, cut, s.Wave.ForTakeover(s.Scheduler.Takeovers, c.cache.Spooled()))
+		stored, stats, err = c.cache.Store(upload.Ranked(storing), claimed, cut, upload)
 		return err
 	})
 	group.Go(func() error { return s.StoreHostFiles(storing, hostFiles) })
@@ -183,6 +185,6 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	} else if err != nil {
 		return cut, err
 	}
-	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond))
+	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond), "waits", upload)
 	return stored, nil
 }

@@ -21,9 +21,8 @@ import (
 
 // A worker follows the actors that it is likely to take over: it keeps their packs in copies. See journal/followers.md.
 const (
-	// followAfter spares the store an actor's first seconds, in which it may be one of many that have just failed over.
-	followAfter = 10 * time.Second
-	// A copy is brought up to date when it is likely to lack followLag bytes, within these bounds.
+	// A copy is brought up to date when it is likely to lack followLag bytes, within these bounds. A new one waits for
+	// followSoonest too: by then a hot actor has sent a cut, which shows the stored packs that it has replaced.
 	followLag                   = 16 << 20
 	followSoonest, followLatest = 5 * time.Second, time.Minute
 	// An actor is busy if its last few generations have stored more than this.
@@ -38,28 +37,32 @@ type following struct {
 	heldUntil time.Time
 }
 
-// A followed belongs to [Set.keepFollowing] once it is listed.
+// A followed belongs to [Set.keepFollowing] once it is listed, except for its place.
 type followed struct {
 	id string
+	// place is its position in the leader's list. following.mu guards it.
+	place int
 	// It is looked at next at due. Its head was last read at last, and is read again from poll on.
 	due, last, poll time.Time
 }
 
-// Follow replaces the list of the actors to follow. The copies of others expire, or go sooner if their actors have ended.
+// Follow replaces the list of the actors to follow, which begins with those that need their copies most.
+// The copies of others expire, or go sooner if their actors have ended.
 func (s *Set) Follow(ids []string) {
 	f := &s.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.byID
 	f.byID = make(map[string]*followed, len(ids))
-	for _, id := range ids {
+	for place, id := range ids {
 		f.byID[id] = old[id]
 		if old[id] == nil {
-			f.byID[id] = &followed{id: id, due: time.Now().Add(followAfter)}
+			f.byID[id] = &followed{id: id, due: time.Now().Add(followSoonest)}
 		}
+		f.byID[id].place = place
 	}
 	if left := slices.DeleteFunc(slices.Collect(maps.Keys(old)), func(id string) bool { return f.byID[id] != nil }); len(left) > 0 {
-		time.AfterFunc(followSoonest, func() { s.dropEnded(left) })
+		time.AfterFunc(followSoonest/2, func() { s.dropEnded(left) }) // Before the new ones need the room.
 	}
 }
 
@@ -86,13 +89,20 @@ func (s *Set) dropEnded(ids []string) {
 	}
 }
 
-// next returns the one that has been due for longest, or nil.
+// next returns the first in the list of those that are due, or nil. One that has been due for followLatest goes ahead.
+// After a death a worker has gigabytes to fetch, and the next death may come before it has them all.
 func (f *following) next() (next *followed) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
+	rank := func(a *followed) int {
+		if now.Sub(a.due) > followLatest {
+			return a.place - math.MaxInt32
+		}
+		return a.place
+	}
 	for _, a := range f.byID {
-		if a.due.Before(now) && f.heldUntil.Before(now) && (next == nil || a.due.Before(next.due)) {
+		if a.due.Before(now) && f.heldUntil.Before(now) && (next == nil || rank(a) < rank(next)) {
 			next = a
 		}
 	}

@@ -31,8 +31,41 @@ func TestARemovedActorsCopyGivesItsRoomBack(t *testing.T) {
 		c := s.copyOf("removed")
 		c.claim.Reserve(capacity.Busy, 1<<60)
 		s.Follow([]string{"new"})
-		if time.Sleep(followAfter); s.copyOf("new").claim.Room(capacity.Busy) == 0 {
+		if time.Sleep(followSoonest); s.copyOf("new").claim.Room(capacity.Busy) == 0 {
 			t.Error("it still has the room when the next actor is due")
+		}
+	})
+}
+
+func TestNewCopiesAreFetchedInTheLeadersOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(t.Context(), Config{})
+		s.Follow([]string{"idle"})
+		time.Sleep(time.Second)
+		s.Follow([]string{"hot", "typical", "idle"})
+		time.Sleep(followSoonest + time.Millisecond)
+		for _, want := range []string{"hot", "typical", "idle"} {
+			a := s.following.next()
+			if a == nil || a.id != want {
+				t.Fatalf("the next is %+v, want %s", a, want)
+			}
+			a.due = time.Now().Add(time.Hour)
+		}
+	})
+}
+
+func TestBusyActorsKeepNoIdleOneFromItsCopyForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(t.Context(), Config{})
+		s.Follow([]string{"busy", "idle"})
+		time.Sleep(followSoonest + time.Millisecond)
+		began := time.Now()
+		for a := s.following.next(); a.id != "idle"; a = s.following.next() {
+			a.due = time.Now()
+			time.Sleep(time.Second)
+			if time.Since(began) > followLatest {
+				t.Fatal("the idle actor still waits")
+			}
 		}
 	})
 }

@@ -70,7 +70,7 @@ func TestACopyThatGivesWayKeepsItsCut(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		p := newSpoolingPair(t, dir)
-		time.Sleep(2 * followAfter)
+		time.Sleep(4 * followSoonest)
 		stored, offer, c := p.bytesOnDisk(), p.deliver(1<<20), p.follower.copyOf("a")
 		c.spill()
 		if p.follower.giveWay(c); stored == 0 || p.bytesOnDisk() != int64(c.cache.Spooled()) || !c.HoldsCut() {
@@ -101,7 +101,7 @@ func TestAMirrorTakesThePlaceOfItsPacks(t *testing.T) {
 		_, err = p.owner.Commit(t.Context(), upload, snapshot.CommitOptions{})
 		p.check(err)
 		p.deliver(0)
-		time.Sleep(2 * followAfter)
+		time.Sleep(4 * followSoonest)
 		c := p.follower.copyOf("a")
 		if p.bytesOnDisk() < files {
 			t.Fatalf("without a mirror the copy has %d bytes", p.bytesOnDisk())
@@ -112,11 +112,11 @@ func TestAMirrorTakesThePlaceOfItsPacks(t *testing.T) {
 		c.mirror.mu.Unlock()
 		p.check(errors.Join(err, p.follower.updateMirror(c)))
 		reads := p.reads.packs.Load()
-		if time.Sleep(fedLatest + followAfter); p.bytesOnDisk() > files/4 || p.reads.packs.Load() != reads {
+		if time.Sleep(fedLatest + 2*followSoonest); p.bytesOnDisk() > files/4 || p.reads.packs.Load() != reads {
 			t.Errorf("beside a mirror the copy has %d bytes, and has made %d reads", p.bytesOnDisk(), p.reads.packs.Load()-reads)
 		}
 		p.follower.dropMirror(c)
-		if time.Sleep(fedLatest + followAfter); p.bytesOnDisk() < files {
+		if time.Sleep(fedLatest + 2*followSoonest); p.bytesOnDisk() < files {
 			t.Errorf("after its mirror the copy has %d bytes", p.bytesOnDisk())
 		}
 	})

@@ -34,7 +34,8 @@ type Profile struct {
 
 // ProfileOf walks the index of a generation. Kept has earlier ones, as far as they are known.
 func ProfileOf(g *packstore.Generation, kept []heads.Kept) Profile {
-	return Profile{RecentMemory: g.Recent("mem/", lastStale(kept, g.Manifest.CutAt)), RecentFiles: g.Recent(volume.Space, 0), Files: g.Space(volume.Space).Present().Len(), Swapped: g.Manifest.Footprint.MostlySwapped()}
+	stale := lastStale(kept, g.Manifest.CutAt)
+	return Profile{RecentMemory: g.Recent("mem/", stale), RecentFiles: g.Recent(volume.Space, stale), Files: g.Space(volume.Space).Present().Len(), Swapped: g.Manifest.Footprint.MostlySwapped()}
 }
 
 // lastStale returns the newest generation that says nothing of an actor's pace at a cut, or 0.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -42,12 +43,13 @@ func TestWhatAnActorWroteBeforeItRestedIsNotRecent(t *testing.T) {
 		key, generation := fmt.Sprint(i), uint64(i+1)
 		frame := &format.Frame{Ref: format.Ref{Key: key, Length: 1}}
 		index["mem/"+key], g.Manifest.Packs[key] = format.Extents{{Range: page.Range{End: size}, Frame: frame}}, format.PackInfo{Generation: generation}
+		index[volume.Space] = append(index[volume.Space], format.Extent{Range: page.Range{Start: generation << 32, End: generation<<32 + size}, Frame: frame})
 		kept = append(kept, heads.Kept{Generation: generation, CutAt: began.Add(time.Duration(i) * 10 * time.Second)})
 	}
 	for after, want := range map[time.Duration]uint64{25 * time.Second: 1<<30 + 12288, 35 * time.Second: 12288, time.Hour: 4096} {
 		g.Manifest.CutAt = began.Add(after)
-		if got := ProfileOf(g, kept[:2]).RecentMemory; got != want {
-			t.Errorf("%v after its burst %d bytes are recent, want %d", after, got, want)
+		if got := ProfileOf(g, kept[:2]); got.RecentMemory != want || got.RecentFiles != want {
+			t.Errorf("%v after its burst %d bytes of memory and %d of files are recent, want %d", after, got.RecentMemory, got.RecentFiles, want)
 		}
 	}
 }

@@ -58,7 +58,8 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 			cuts = append(cuts, (20+4*i)<<20)
 		}
 		even := uploadAll(t, func(link blob.Link, _ uint64) blob.Link { return link }, cuts)
-		ordered := uploadAll(t, NewWave().ForTakeover, cuts)
+		wave := NewWave()
+		ordered := uploadAll(t, func(link blob.Link, bytes uint64) blob.Link { return wave.NewTakeover(link, bytes) }, cuts)
 		slices.Sort(even)
 		slices.Sort(ordered)
 		t.Log("evenly:", even, "in order:", ordered)
@@ -77,7 +78,7 @@ func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
 			defer page.AwaitProcessor(ctx)()
 			order <- name
 		}
-		go work(w.Storing(t.Context()), "upload")
+		go work(w.NewTakeover(blob.Direct, 1<<30).Ranked(t.Context()), "upload")
 		synctest.Wait()
 		go work(w.ranked(memoryDelay(0))(t.Context()), "memory")
 		synctest.Wait()
@@ -85,4 +86,40 @@ func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
 			t.Error("the upload went first")
 		}
 	})
+}
+
+func TestASmallUploadWaitsNeitherForMemoryNorForALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, order := NewWave(), make(chan string, 64)
+		w.decoders = turns{Queue: edf.New(1), longest: time.Hour}
+		busy := w.decoders.after(0)(t.Context())
+		work := func(ctx context.Context, name string) {
+			defer page.AwaitProcessor(ctx)()
+			order <- name
+		}
+		go work(w.ranked(memoryDelay(hotMemory))(t.Context()), "memory")
+		time.Sleep(time.Second) // The lease ends.
+		large := w.NewTakeover(blob.Direct, 1<<30).Ranked(t.Context())
+		for range cap(order) - 2 {
+			go work(large, "a large upload")
+		}
+		synctest.Wait()
+		go work(w.NewTakeover(blob.Direct, 100<<20).Ranked(t.Context()), "small")
+		synctest.Wait()
+		busy()
+		if first := <-order; first != "small" {
+			t.Errorf("%s went first", first)
+		}
+	})
+}
+
+func TestAnUploadGoesAheadOfRoutineCutsAndBackfills(t *testing.T) {
+	w := NewWave()
+	upload := w.NewTakeover(blob.Direct, 1<<30)
+	if due := edf.Due(upload.Ranked(t.Context())); !due.IsZero() || w.Calm() {
+		t.Errorf("it is encoded by %v, and the wave is calm: %v", due, w.Calm())
+	}
+	if upload.Done(); !w.Calm() {
+		t.Error("the wave is not calm after it")
+	}
 }
