@@ -60,7 +60,7 @@ A second reader found the first weaker, since a fault that shows in one actor of
 
 | Test | Change, and why |
 |---|---|
-| `TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent` | It tries again on a new cluster, and no longer on the same. About one actor in 15 never met the silent store, also on 13a1cdef. We suppose that its trials find all their pages on the worker. |
+| `TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent` | It tries again on a new cluster, and no longer on the same. About one actor in 15 never met the silent store, also on 13a1cdef. We suppose that its trials find all their pages on the worker. It has since lost its retries: the actor starts a new program in the outage, about which a trial must ask the store. It also demands that the follower get a cut, and that no trial last its full 20 s. `TestATrialWaitsForPagesOnlyAsLongAsItsPatience` covers reads of pages. |
 | `TestAResumeWaitsForRoomOnTheWorkersDisk` | Its disk has 288 MiB, as the binary's growth had left too little of 256 for the first actor. |
 | `TestARuleChangesNothingButItsHeader` | Its requests' bodies no longer look like requests, which now ends a connection. |
 | The tests of the hub and of an injected connection's end | Their uploads are smaller, to fit the new bounds on buffers. |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -149,26 +150,24 @@ func TestAFollowerIsSentNoCutThatCannotBeRestored(t *testing.T) {
 
 func TestATrialKeepsNoCutFromAFollowerWhileTheStoreIsSilent(t *testing.T) {
 	t.Parallel()
-	givesUp := func() bool {
-		c := startUnrestorable(t, "12", "--bandwidth", starved, "--lease=5s")
-		awaitFollower(c, "a")
-		faultStores(c, "hang")
-		defer faultStores(c, "resume")
-		c.Run("exec", "a", "--", "touch", "/app/enter")
-		for range 300 {
-			if time.Sleep(100 * time.Millisecond); logged(c, "the store is silent") > 0 {
-				return true
-			}
+	c := startUnrestorable(t, "12", "--bandwidth", starved, "--lease=5s")
+	awaitFollower(c, "a")
+	faultStores(c, "hang")
+	defer faultStores(c, "resume")
+	// A trial may find all of its pages on the worker. But it must ask the store about a program that the actor has not run before.
+	c.Run("exec", "a", "--", "python3", "-c", `import subprocess as s; s.Popen(["sleep", "infinity"], stdin=s.DEVNULL, stdout=s.DEVNULL, stderr=s.DEVNULL, start_new_session=True)`)
+	c.Run("exec", "a", "--", "touch", "/app/enter")
+	awaitStep(c, "inside")
+	awaitLogged(c, "the store is silent")
+	awaitFollower(c, "a")
+	log, err := os.ReadFile(c.Node("worker-1").Log)
+	must(t, err)
+	for _, trial := range regexp.MustCompile(`"tried a restore" actor=a took=(\S+)`).FindAllSubmatch(log, -1) {
+		took, err := time.ParseDuration(string(trial[1]))
+		if must(t, err); took >= 20*time.Second {
+			t.Errorf("a trial has waited for the store until its time ran out, after %v", took)
 		}
-		return false
 	}
-	// An outage that meets a commit stops all cuts, and an actor's trials may find all that they read on its worker.
-	for range 5 {
-		if givesUp() {
-			return
-		}
-	}
-	t.Error("no trial has given up on the store")
 }
 
 func awaitLogged(c *localtest.Cluster, text string) {

@@ -1,8 +1,10 @@
 package actor
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,5 +75,34 @@ func TestATrialFetchesNoSharedMemory(t *testing.T) {
 	}
 	if err := source.Space("mem/a").Read(t.Context(), content, 0); err == nil || failure == nil {
 		t.Errorf("a failed read gives %v, and is told as %v", err, failure)
+	}
+}
+
+// A silentSpace answers no request before its reader has given up.
+type silentSpace struct{ page.Space }
+
+func (silentSpace) Read(ctx context.Context, _ []byte, _ uint64) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (s silentSpace) Load(ctx context.Context, _ page.Ranges, _ func([]byte, uint64) error) error {
+	return s.Read(ctx, nil, 0)
+}
+
+func TestATrialWaitsForPagesOnlyAsLongAsItsPatience(t *testing.T) {
+	for name, fetch := range map[string]func(context.Context, page.Space) error{
+		"read": func(ctx context.Context, s page.Space) error { return s.Read(ctx, nil, 0) },
+		"load": func(ctx context.Context, s page.Space) error { return s.Load(ctx, nil, nil) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, fail := context.WithCancelCause(t.Context())
+			defer fail(nil)
+			began := time.Now()
+			err := fetch(ctx, watchedSpace{silentSpace{}, storeWatch{fail, storePatience}})
+			if waited := time.Since(began); waited != storePatience || err == nil || !strings.Contains(err.Error(), "the store is silent") {
+				t.Errorf("a %s gives %v after %v", name, err, waited)
+			}
+		})
 	}
 }
