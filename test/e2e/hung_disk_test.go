@@ -14,14 +14,20 @@ import (
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
+// mountExt4 mounts a new file system with a journal, on a loop device, until the test ends.
+func mountExt4(t *testing.T, dir, size string) {
+	image := filepath.Join(t.TempDir(), "disk")
+	must(t, os.MkdirAll(dir, 0o700))
+	must(t, exec.Command("mke2fs", "-q", "-t", "ext4", image, size).Run())
+	must(t, devnum.Guard(exec.Command("mount", "-o", "loop,noinit_itable", image, dir).Run))
+	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+}
+
 // startOnHangingDisk starts a cluster whose first worker has a file system of its own and runs the actor "a". Then it freezes that.
 func startOnHangingDisk(t *testing.T) (c *localtest.Cluster, thaw func()) {
 	c = localtest.New(t)
-	dir, image := filepath.Join(c.Dir, "nodes", "worker-1"), filepath.Join(t.TempDir(), "disk")
-	must(t, os.MkdirAll(dir, 0o700))
-	must(t, exec.Command("mke2fs", "-q", "-t", "ext4", image, "4G").Run())
-	must(t, devnum.Guard(exec.Command("mount", "-o", "loop,noinit_itable", image, dir).Run))
-	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	dir := filepath.Join(c.Dir, "nodes", "worker-1")
+	mountExt4(t, dir, "4G")
 	c.Up("--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sh", "-c", "while echo x >>notes && sync notes; do sleep 0.2; done")
 	c.Checkpoint("a")

@@ -15,6 +15,7 @@ func TestAnActorSeesNoBlockDevice(t *testing.T) {
 		uncover = `umount -l /sys/block /sys/devices/virtual/block /proc/diskstats 2>/dev/null; `
 		ownExt4 = `cd /proc/fs/ext4; d=loop$(stat -c %Ld /); test -d $d || echo no $d; cat $d/mb_groups 2>/dev/null; true`
 	)
+	mountExt4(t, t.TempDir(), "8M") // It stands for the host's own disk, which has a journal as no volume does.
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--", "sh", "-c", "cd /sys/block; exec sleep infinity 3</proc/diskstats 4</sys/fs/ext4 5</proc/fs/ext4 6<ram0/stat")
 	for _, when := range []string{"at first", "after a move"} {

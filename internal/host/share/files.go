@@ -40,7 +40,7 @@ var Covers = map[string]string{"meminfo": "/proc/meminfo", "cpuinfo": "/proc/cpu
 var (
 	BlankFiles = []string{"/proc/diskstats", "/proc/partitions"}
 	BlankDirs  = []string{
-		"/proc/fs/ext4", "/sys/fs/ext4", "/sys/block", "/sys/dev/block",
+		"/proc/fs/ext4", "/proc/fs/jbd2", "/sys/fs/ext4", "/sys/block", "/sys/dev/block",
 		"/sys/class/block", "/sys/class/bdi", "/sys/devices/virtual/block", "/sys/devices/virtual/bdi",
 	}
 )
