@@ -58,8 +58,12 @@ func (t *Takeover) Enter(ctx context.Context, size int) (time.Duration, func(blo
 }
 
 // Ranked gives the work on the cut's frames its turns at the processors. It is encoded ahead of all routine cuts.
+// The store's nodes code a large one, which spares the worker over half of what it would send.
 func (t *Takeover) Ranked(ctx context.Context) context.Context {
 	turn := t.turn()
+	if t.large() {
+		ctx = blob.Spread(ctx)
+	}
 	ctx = edf.WithDue(ctx, func() time.Time { return time.Time{} })
 	return page.WithProcessors(ctx, func(ctx context.Context) func() {
 		began := time.Now()
@@ -68,10 +72,12 @@ func (t *Takeover) Ranked(ctx context.Context) context.Context {
 	})
 }
 
+func (t *Takeover) large() bool { return t.bytes > hotMemory }
+
 // turn puts a small cut ahead of the loads that began with the standbys: it is less work than one of them, and its commit can then
 // overlap them. A large one gets half of the processors at most. With all, a neighbour's rebuild would wait for one at each of its many steps.
 func (t *Takeover) turn() page.Turn {
-	if t.bytes <= hotMemory {
+	if !t.large() {
 		return t.wave.decoders.after(-longestYield)
 	}
 	storer := t.wave.storers.after(t.delay)

@@ -66,14 +66,14 @@ func (s *Scheduler) FailingOver() (done func()) {
 func (s *Scheduler) SetRates(r Rates) { s.update(func(time.Time) { s.plan.SetRates(r) }) }
 
 // FitLinks sizes the windows and the packs of uploads for a store that bills each request, or for one that does not.
-// A takeover's packs stay small, as it is rare and waits for the last.
+// A takeover's packs stay small, as it is rare and waits for the last. Its window is wide on either, as its packs may go through a node.
 func (s *Scheduler) FitLinks(billed bool) {
 	window, pack := widest, blob.UsualPack
 	if billed {
 		window, pack = widestBilled, blob.LargestPack
 	}
 	s.Uploads.update(func() { s.Uploads.window.Fit(window, pack) })
-	s.Takeovers.update(func() { s.Takeovers.window.Fit(window, blob.UsualPack) })
+	s.Takeovers.update(func() { s.Takeovers.window.Fit(widestBilled, blob.UsualPack) })
 }
 
 // Rates returns those of the plan.

@@ -156,16 +156,35 @@ func (u *upload) store(ctx context.Context, data []byte) (receipts []string, _ e
 	if u.layout.Code.IsCopies() {
 		return u.scatter(ctx, data)
 	}
+	if s, ok := ctx.Value(spreadKey{}).(*spread); ok && !s.stalled.Load() {
+		limited, cancel := context.WithTimeout(ctx, attemptTime) // A node knows no spares, and waits for a holder that has died.
+		defer cancel()
+		receipts, _ = u.sendWhole(limited, data)
+		s.stalled.Store(limited.Err() != nil)
+		return u.orScatter(ctx, data, receipts)
+	}
 	offloaded := u.offload.begin(time.Now())
 	defer func() { u.offload.end(time.Now(), offloaded, min(len(receipts), 1)*len(data)) }()
 	if !offloaded {
 		return u.scatter(ctx, data)
 	}
-	answer, err := u.relay().exchange(ctx, http.MethodPut, u.key, WholeParam, http.Header{TokenHeader: {u.layout.Token}, SumHeader: {crc32cOf(data)}}, data)
+	receipts, err := u.sendWhole(ctx, data)
 	if err != nil && ctx.Err() != nil {
 		return nil, err
-	} else if receipts = answer.Values(ReceiptHeader); len(receipts) < u.layout.Code.Quorum() {
-		return u.scatter(ctx, data) // That uses spares, and tells one refusal from another.
+	}
+	return u.orScatter(ctx, data, receipts)
+}
+
+// sendWhole has a node code the object, and returns the receipts that it has got.
+func (u *upload) sendWhole(ctx context.Context, data []byte) (receipts []string, _ error) {
+	answer, err := u.relay().exchange(ctx, http.MethodPut, u.key, WholeParam, http.Header{TokenHeader: {u.layout.Token}, SumHeader: {crc32cOf(data)}}, data)
+	return answer.Values(ReceiptHeader), err
+}
+
+// orScatter returns a node's receipts if they are enough. Otherwise it scatters, which uses spares, and tells one refusal from another.
+func (u *upload) orScatter(ctx context.Context, data []byte, receipts []string) ([]string, error) {
+	if len(receipts) < u.layout.Code.Quorum() {
+		return u.scatter(ctx, data)
 	}
 	return receipts, nil
 }
