@@ -20,19 +20,24 @@ type input struct {
 	bases, patches format.Extents
 	// prints is nil if every page is to be stored whole.
 	prints *prints
+	// emptied has the packs that the cut is to do without. It may be nil.
+	emptied map[string]bool
 }
 
 // A framer gathers pages of one space, in the order of their offsets, into one frame.
 type framer struct {
 	name    string
 	old     format.Extents
+	emptied map[string]bool
 	changed format.Extents
 	frame   *format.Frame
 	plain   *format.FrameBuffer
+	// moved counts the bytes of the frame's pages that have not changed.
+	moved uint64
 }
 
-func newFramer(name string, old format.Extents) *framer {
-	return &framer{name: name, old: old, frame: &format.Frame{}, plain: format.FrameBuffers.Get()}
+func newFramer(name string, old format.Extents, emptied map[string]bool) *framer {
+	return &framer{name: name, old: old, emptied: emptied, frame: &format.Frame{}, plain: format.FrameBuffers.Get()}
 }
 
 func (f *framer) size() uint64 { return uint64(len(f.frame.Hashes)) * page.Size }
@@ -59,18 +64,23 @@ func (f *framer) mark(off uint64, as *format.Frame) {
 	}
 }
 
-// store adds a page to the frame, unless it is unchanged. The content may lie in what is free.
+// store adds a page to the frame, unless it is unchanged and may stay where it is. The content may lie in what is free.
+// To take an unchanged page from the cut spares reading, decrypting and decoding its old frame, most of which is dead.
 func (f *framer) store(off uint64, content []byte, hash xxh3.Uint128) {
-	if _, was := f.was(off); was != hash {
-		f.changed = f.changed.Append(format.Extent{Range: page.Range{Start: off, End: off + page.Size}, Frame: f.frame, Skip: f.size()})
-		copy(f.free(), content)
-		f.frame.Hashes = append(f.frame.Hashes, hash)
+	if in, was := f.was(off); was == hash {
+		if !f.emptied[in.Key] {
+			return
+		}
+		f.moved += page.Size
 	}
+	f.changed = f.changed.Append(format.Extent{Range: page.Range{Start: off, End: off + page.Size}, Frame: f.frame, Skip: f.size()})
+	copy(f.free(), content)
+	f.frame.Hashes = append(f.frame.Hashes, hash)
 }
 
 // addFrame stores up to a frame's worth of pages: each as nothing, zeros, a patch or whole.
 func (p *packer) addFrame(in input, ranges page.Ranges) error {
-	bases, patches := newFramer(in.name, in.bases), newFramer(format.PatchPrefix+in.name, in.patches)
+	bases, patches := newFramer(in.name, in.bases, in.emptied), newFramer(format.PatchPrefix+in.name, in.patches, in.emptied)
 	defer format.FrameBuffers.Put(bases.plain)
 	defer format.FrameBuffers.Put(patches.plain)
 	for _, r := range ranges {
@@ -121,6 +131,6 @@ func (p *packer) seal(f *framer) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.written[f.name] = append(p.written[f.name], f.changed...)
-	p.stats.ChangedBytes += size
+	p.stats.ChangedBytes += size - f.moved
 	return nil
 }

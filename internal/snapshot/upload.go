@@ -47,7 +47,7 @@ type Cut struct {
 
 // Stats is what a generation cost.
 type Stats struct {
-	// ChangedBytes counts the pages that were stored, before compression.
+	// ChangedBytes counts the changed pages that were stored, before compression.
 	ChangedBytes uint64
 	// StoredBytes counts all that was uploaded.
 	StoredBytes uint64
@@ -180,7 +180,7 @@ func (w *Writer) upload(ctx context.Context, from *tip, cut Cut, how taking) (*U
 	u, err := w.store(ctx, base, number, g.since(base, emptied, cut), func(p *packer) (d *draft, err error) {
 		change, dead := format.Index{}, 0
 		if how.fresh {
-			if change, err = w.addChanges(p, g.index, cut); err != nil {
+			if change, err = w.addChanges(p, g.index, cut, nil); err != nil {
 				return nil, err
 			}
 		}
@@ -296,12 +296,13 @@ func firstCause(ctx context.Context, err error) error {
 }
 
 // addChanges packs the pages of a cut, and returns the layer that takes old to it.
-func (w *Writer) addChanges(p *packer, old format.Index, cut Cut) (format.Index, error) {
+// Of its pages that have not changed, it packs those that old has in the emptied packs.
+func (w *Writer) addChanges(p *packer, old format.Index, cut Cut, emptied map[string]bool) (format.Index, error) {
 	w.prints = printsFor(w.prints, cut)
 	var work errgroup.Group
 	work.SetLimit(parallelFrames)
 	for _, c := range cut.Changes {
-		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[format.PatchPrefix+c.Space], prints: w.prints[c.Space]}
+		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[format.PatchPrefix+c.Space], prints: w.prints[c.Space], emptied: emptied}
 		p.addPages(&work, in, c.Written)
 		if c.Written.Len() > uint64(p.ownPack()) && work.Wait() == nil {
 			p.flushOver(p.ownPack())

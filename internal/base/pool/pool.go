@@ -17,6 +17,8 @@ const idleLife = 10 * time.Second
 type Pool[T any] struct {
 	// New, if not nil, makes a value.
 	New func() *T
+	// Drop, if not nil, is given each value that the pool gives up. No lock is held meanwhile.
+	Drop func(*T)
 
 	mu   sync.Mutex
 	free []*T
@@ -65,7 +67,27 @@ func (p *Pool[T]) trimLaterLocked() {
 
 func (p *Pool[T]) trim() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	unused := slices.Clone(p.free[:p.unused])
 	p.free, p.trimming = slices.Delete(p.free, 0, p.unused), false
 	p.trimLaterLocked()
+	p.mu.Unlock()
+	p.drop(unused)
+}
+
+// Empty gives up all values at once.
+func (p *Pool[T]) Empty() {
+	p.mu.Lock()
+	all := p.free
+	p.free, p.unused = nil, 0
+	p.mu.Unlock()
+	p.drop(all)
+}
+
+func (p *Pool[T]) drop(values []*T) {
+	if p.Drop == nil {
+		return
+	}
+	for _, v := range values {
+		p.Drop(v)
+	}
 }

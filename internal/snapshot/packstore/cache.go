@@ -66,7 +66,7 @@ type Cache struct {
 
 // NewCache returns an empty cache in the directory that was given to [Store.WithCache].
 func (ps *Store) NewCache(cuts Allowance) *Cache {
-	s := &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}, received: &received{allowance: cuts, packs: map[string]receipt{}, gone: map[string]bool{}}}
+	s := &Cache{packs: ps, stocked: map[format.Ref]bool{}, whole: map[string]bool{}, received: &received{allowance: cuts, memory: newMemoryFile(cuts), packs: map[string]receipt{}, gone: map[string]bool{}}}
 	s.packs = s.Over(ps)
 	return s
 }

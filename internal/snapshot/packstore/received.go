@@ -60,7 +60,7 @@ type receipt struct {
 // received is the packs that a [Cache] has been sent. Goroutines may share it.
 type received struct {
 	allowance Allowance
-	memory    memoryFile
+	memory    *memoryFile
 
 	mu    sync.Mutex // guards the rest, and is never held during I/O
 	packs map[string]receipt
@@ -96,7 +96,10 @@ func (r *received) read(key string, p []byte, off uint64) bool {
 		return false
 	}
 	pack := r.get(key)
-	return pack.place == cutInMemory && off+uint64(len(p)) <= uint64(pack.size) && r.memory.readAt(p, pack.offset+int64(off))
+	if pack.place != cutInMemory || off+uint64(len(p)) > uint64(pack.size) {
+		return false
+	}
+	return r.memory.readAt(p, pack.offset+int64(off)) && r.get(key) == pack // Otherwise another pack may have taken its place.
 }
 
 // replace gives a key another receipt, and frees what the old one has taken.
@@ -112,7 +115,6 @@ func (r *received) free(pack receipt) {
 	switch pack.place {
 	case cutInMemory:
 		r.memory.free(pack.offset, pack.size)
-		r.allowance.AddMemory(-pack.size)
 	case cutOnDisk:
 		r.allowance.AddDisk(-pack.size)
 	}
@@ -128,12 +130,9 @@ func (s *Cache) Add(key string, pack []byte) error {
 	if !format.IsSpooled(key) {
 		return s.write(key, pack, cached)
 	}
-	if r.allowance.AddMemory(size) {
-		if offset, err := r.memory.add(pack); err == nil {
-			r.replace(key, receipt{time.Now(), true, cutInMemory, size, offset})
-			return nil
-		}
-		r.allowance.AddMemory(-size)
+	if offset, err := r.memory.add(pack); err == nil {
+		r.replace(key, receipt{time.Now(), true, cutInMemory, size, offset})
+		return nil
 	}
 	if !r.allowance.AddDisk(size) {
 		return ErrNoRoom
@@ -155,7 +154,7 @@ func (s *Cache) write(key string, pack []byte, to place) error {
 		return err
 	}
 	r.replace(key, written)
-	writeBackLater(cachePath(s.packs.cache, key))
+	writeBackLater(cachePath(s.packs.cache, key), nil)
 	return nil
 }
 
@@ -205,11 +204,13 @@ func (s *Cache) relocate(key string, pack receipt, to place) error {
 	if to == cutOnDisk && !r.allowance.AddDisk(pack.size) {
 		return ErrNoRoom
 	}
+	defer r.memory.spares.Empty() // The pack would otherwise take room twice.
 	return s.write(key, content, to)
 }
 
 // Spill moves the packs that lie in memory to the disk. After an error some are left.
 func (s *Cache) Spill() error {
+	s.received.memory.spares.Empty()
 	for key, pack := range s.received.choose(func(_ string, pack receipt) bool { return pack.place == cutInMemory }) {
 		if err := s.relocate(key, pack, cutOnDisk); err != nil {
 			return err
@@ -292,10 +293,12 @@ func (s *Cache) Unpin() {
 func (s *Cache) DropCuts() {
 	s.Unpin()
 	s.remove(func(_ string, pack receipt) bool { return pack.place != cached })
+	s.received.memory.spares.Empty()
 }
 
 // Close frees the cache's memory. Its directory can still be read.
 func (s *Cache) Close() {
 	s.received.memory.close()
 	s.remove(func(_ string, pack receipt) bool { return pack.place == cutInMemory })
+	s.received.memory.spares.Empty()
 }

@@ -7,11 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/pool"
 	"github.com/stet-run/stet/internal/base/statefile"
 	"github.com/stet-run/stet/internal/snapshot/format"
 )
@@ -22,11 +25,14 @@ var ErrSpool = errors.New("the spool does not take it")
 // A Spool is a directory with the packs of an instance's provisional cuts. It outlives the worker, as the instance does.
 // Nothing is synced, so a pack that dies young need never reach the disk. Goroutines may share it.
 type Spool struct {
-	dir string
+	dir    string
+	spares pool.Pool[spareFile]
 
 	mu sync.Mutex
 	// packs has a ref to the whole of each that this process has written or reopened.
 	packs map[string]format.Ref
+	// live is as last given to [Spool.Weigh].
+	live map[string]int64
 	// noted says that the note may exist, and copies has the files of [Spool.KeepCopy] that are known to.
 	noted  bool
 	copies map[string]bool
@@ -34,7 +40,7 @@ type Spool struct {
 
 // NewSpool returns the spool in dir, which is made when it is first written to. Its parent must exist, and hold no other.
 func NewSpool(dir string) *Spool {
-	return &Spool{dir: dir, packs: map[string]format.Ref{}, noted: true, copies: map[string]bool{}}
+	return &Spool{dir: dir, spares: pool.Pool[spareFile]{Drop: (*spareFile).remove}, packs: map[string]format.Ref{}, noted: true, copies: map[string]bool{}}
 }
 
 // WithSpool returns a store that also reads the packs in s.
@@ -56,10 +62,10 @@ func (s *Spool) put(key string, pack []byte) error {
 	s.mu.Lock()
 	s.packs[key] = format.Ref{} // So that the remains of a failure are removed.
 	s.mu.Unlock()
-	if err := writePack(s.dir, key, pack, 0); err != nil {
+	if err := s.write(key, pack); err != nil {
 		return fmt.Errorf("%w: %w", ErrSpool, err)
 	}
-	writeBackLater(cachePath(s.dir, key))
+	writeBackLater(cachePath(s.dir, key), func() bool { return s.dying(key) })
 	whole := format.Ref{Key: key, Length: uint64(len(pack)), Sum: xxh3.Hash(pack)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,13 +73,33 @@ func (s *Spool) put(key string, pack []byte) error {
 	return nil
 }
 
-// Open opens a pack for reading, and returns its size.
+// Weigh says how many bytes the newest cut reads of each pack. Nobody may change the map afterwards.
+func (s *Spool) Weigh(live map[string]int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.live = live
+}
+
+// dying reports whether most of a pack is known to be dead.
+func (s *Spool) dying(key string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	live, weighed := s.live[key]
+	return weighed && 2*uint64(live) < s.packs[key].Length
+}
+
+// Open opens a pack for reading, and returns its size. Its content stays until it is closed, even if the pack dies.
 func (s *Spool) Open(key string) (*os.File, int64, error) {
 	s.mu.Lock()
-	size := s.packs[key].Length
-	s.mu.Unlock()
+	defer s.mu.Unlock()
 	f, err := os.Open(cachePath(s.dir, key))
-	return f, int64(size), err
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB); err != nil {
+		return nil, 0, errors.Join(err, f.Close())
+	}
+	return f, int64(s.packs[key].Length), nil
 }
 
 // Among returns a ref to the whole of each of those packs that is in the spool.
@@ -88,16 +114,21 @@ func (s *Spool) Among(keys []string) (packs []format.Ref) {
 	return packs
 }
 
-// Retain removes the packs that are not wanted.
+// Retain drops the packs that are not wanted. Their room goes to the next packs, or comes back within 20 s.
 func (s *Spool) Retain(wanted func(key string) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key := range s.packs {
 		if !wanted(key) {
-			delete(s.packs, key)
-			_ = os.Remove(cachePath(s.dir, key)) // Otherwise it goes with the directory.
+			s.retireLocked(key)
 		}
 	}
+}
+
+// Abandon drops the packs of a cut that has failed, and gives back at once all the room that no pack has.
+func (s *Spool) Abandon(keys ...string) {
+	s.Retain(func(key string) bool { return !slices.Contains(keys, key) })
+	s.spares.Empty()
 }
 
 // notePath lies beside the directory, so that a spool which has been removed is not taken for one that held nothing.
@@ -188,4 +219,5 @@ func (s *Spool) Clear() {
 	} else {
 		_ = os.RemoveAll(s.dir) // Likewise.
 	}
+	s.spares.Empty() // Their files have gone with the directory.
 }

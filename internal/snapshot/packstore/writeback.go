@@ -23,9 +23,12 @@ const lasting, lastingWidth = 12 * time.Second, 2
 
 var lastingTurns = make(chan struct{}, lastingWidth)
 
-// writeBackLater spares the disk a pack that dies young, and keeps the others from staying dirty.
-func writeBackLater(path string) {
+// writeBackLater spares the disk a pack that dies young, and keeps the others from staying dirty. Dying, if not nil, reports whether the pack is about to die.
+func writeBackLater(path string, dying func() bool) {
 	time.AfterFunc(lasting, func() {
+		if dying != nil && dying() {
+			return
+		}
 		lastingTurns <- struct{}{}
 		_ = writeBack(path) // It may have gone, and is verified when it is read.
 		<-lastingTurns

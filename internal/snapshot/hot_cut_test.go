@@ -1,0 +1,41 @@
+package snapshot
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// A hot actor's cut has all pages of its open regions, changed or not.
+func TestAHotCutEmptiesSparsePacksWithoutReadingThem(t *testing.T) {
+	const size = 2048
+	p, random := newPair(t), rand.New(rand.NewPCG(1, 2))
+	p.whole = true
+	p.write("m", 0, size, 3)
+	p.deliver(p.spoolCut())
+	for cut := range uint64(12) {
+		files, err := filepath.Glob(p.spoolDir + "/*")
+		must(t, err)
+		for _, file := range files {
+			must(t, os.Truncate(file, 0))
+		}
+		for _, i := range random.Perm(size)[:size/3] {
+			p.write("m", uint64(i), 1, 2*cut+5)
+		}
+		p.change("m").Written = span(0, size)
+		offer, stats, err := p.Spool(bg, p.cut(), func(string) {})
+		must(t, err)
+		clear(p.pending)
+		p.deliver(offer)
+		must(t, differs(p.all.WithCache(p.cacheDir), offer.Manifest, p.now))
+		if stats.ChangedBytes != size/3*page.Size {
+			t.Errorf("cut %d counts %d pages as changed, of %d", cut, stats.ChangedBytes/page.Size, size/3)
+		}
+		if backlog, _ := p.Backlog(); offer.size() > 5*backlog.StoredBytes/2 {
+			t.Errorf("cut %d has %d bytes for %d that are live", cut, offer.size(), backlog.StoredBytes)
+		}
+	}
+}
