@@ -39,3 +39,19 @@ func TestAHotCutEmptiesSparsePacksWithoutReadingThem(t *testing.T) {
 		}
 	}
 }
+
+// Cuts that come late replace nearly everything, so their packs are sparse long before they are old.
+func TestASpoolOfCutsThatReplaceMostPagesStaysSmall(t *testing.T) {
+	const size = 2048
+	p, random := newPair(t), rand.New(rand.NewPCG(1, 2))
+	p.whole = true
+	for cut := range uint64(8) {
+		for _, i := range random.Perm(size)[:size*3/4] {
+			p.write("m", uint64(i), 1, 2*cut+5)
+		}
+		offer := p.spoolCut()
+		if backlog, _ := p.Backlog(); offer.size() > 3*backlog.StoredBytes {
+			t.Errorf("cut %d has %d bytes for %d that are live", cut, offer.size(), backlog.StoredBytes)
+		}
+	}
+}

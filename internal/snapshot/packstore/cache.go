@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -50,8 +51,20 @@ func writePack(dir, key string, p []byte, off uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(p, int64(off))
-	return errors.Join(err, f.Close())
+	return errors.Join(writeInPieces(f, p, int64(off)), f.Close())
+}
+
+// writeInPieces keeps each write under the size of a huge page, or else the page cache would take whole ones. Those are what a virtual
+// machine hands back to its host, and are ten times slower to fill. See journal/a-hot-cuts-processor-time.md.
+func writeInPieces(f io.WriterAt, p []byte, off int64) error {
+	const piece = 1 << 20
+	for part := range slices.Chunk(p, piece) {
+		if _, err := f.WriteAt(part, off); err != nil {
+			return err
+		}
+		off += piece
+	}
+	return nil
 }
 
 // A Cache fills the directory of a [Store] with sparse copies of packs. One goroutine at a time may use it.

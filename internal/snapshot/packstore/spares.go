@@ -44,7 +44,7 @@ func (s *Spool) write(key string, pack []byte) error {
 	size := int64(len(pack))
 	err = room.Of(s.dir).CheckCache(size - spare.size)
 	if err == nil {
-		_, err = f.WriteAt(pack, 0)
+		err = writeInPieces(f, pack, 0)
 	}
 	if err == nil {
 		err = f.Truncate(size)
