@@ -82,7 +82,7 @@ func (s *Sim) Elect(pause time.Duration) {
 	x := &s.index
 	l := &leader{sim: s, sched: placement.New(s.now, placement.Config{
 		Index: placement.Index{Actors: values(x.actors), Nodes: values(x.nodes), Leases: values(x.leases), Halted: x.halted},
-		Seed:  s.rand.Uint64(),
+		Seed:  s.rand.Uint64(), BilledStore: s.AsS3, NearFollowers: s.AsS3,
 		Missing: func(needs, have string) []string {
 			return slices.DeleteFunc(strings.Fields(needs), func(f string) bool { return slices.Contains(strings.Fields(have), f) })
 		},

@@ -67,15 +67,20 @@ func TestNoWorkerRunsOutOfMemoryWhileActorsGrowAndShrink(t *testing.T) {
 	t.Logf("%d moves", epochs(s)-before)
 }
 
-func TestActorsThatStayHotAreSpreadOnce(t *testing.T) {
+func TestHotActorsWhoseCutsStayLateAreSpreadOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		workers, hot, moves int
 		lasts               time.Duration
-	}{"a burst": {6, 10, 0, 50 * time.Second}, "room for all": {6, 10, 6, time.Hour}, "too many for all": {2, 13, 6, time.Hour}} {
+	}{"a burst": {6, 10, 0, 8 * time.Second}, "room for all": {6, 10, 6, time.Hour}, "too many for all": {2, 13, 6, time.Hour}} {
 		s := saved(1, c.workers, c.workers*20)
 		w, before := s.Workers[0], epochs(s)
 		hot := w.Actors()[:c.hot]
 		s.Hot = func(id string) bool { return slices.Contains(hot, id) }
+		w.run.changed()
+		if s.Run(time.Minute); epochs(s) != before {
+			t.Errorf("%s: actors with young cuts are moved", name)
+		}
+		s.Behind = func(on *Worker, id string) bool { return on == w && s.Hot(id) }
 		w.run.changed()
 		s.Run(c.lasts)
 		hot = nil
@@ -84,6 +89,47 @@ func TestActorsThatStayHotAreSpreadOnce(t *testing.T) {
 		if checkSettled(t, s, 1); epochs(s)-before != c.moves || s.Failovers > 0 {
 			t.Errorf("%s: %d moves", name, epochs(s)-before)
 		}
+	}
+}
+
+func TestASaturatedWorkerWithLateCutsShedsOnlyToIdleOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		// Each worker has five busy actors, which take half a processor each. The hosts of so many withhold four and a half of eight.
+		starved int
+		late    bool
+		moves   int
+	}{"one is": {1, true, 3}, "its cuts are young": {1, false, 0}, "all are": {6, true, 0}, "all but one are": {5, true, 2}} {
+		s := saved(1, 6, 30)
+		s.Working = func(string) bool { return true }
+		s.Load = func(w *Worker) float64 {
+			return (0.5*float64(len(w.instances)) + 1 + 3.5*float64(count(slices.Index(s.Workers, w) < c.starved))) / 8
+		}
+		s.Behind = func(w *Worker, _ string) bool { return c.late && s.Load(w) > placement.Saturation }
+		before := epochs(s)
+		for range 600 {
+			reportAll(s)
+			s.Run(time.Second)
+		}
+		if checkSettled(t, s, 1); epochs(s)-before != c.moves || s.Failovers > 0 {
+			t.Errorf("%s: %d moves", name, epochs(s)-before)
+		}
+	}
+}
+
+func TestAWorkerThatCannotKeepItsCutsYoungGetsNoNewActors(t *testing.T) {
+	s := saved(1, 3, 3)
+	late := s.Workers[0]
+	s.Load = func(*Worker) float64 { return 0.9 }
+	s.Behind = func(w *Worker, _ string) bool { return w == late }
+	reportAll(s)
+	s.Run(2 * time.Second)
+	had := len(late.instances)
+	for _, name := range []string{"b", "c", "d", "e", "f", "g"} {
+		s.Create(name, "")
+	}
+	s.Run(5 * time.Second)
+	if checkSettled(t, s, 1); len(late.instances) != had {
+		t.Errorf("it has %d actors, and had %d", len(late.instances), had)
 	}
 }
 

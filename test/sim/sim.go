@@ -57,6 +57,12 @@ type Sim struct {
 	Working func(id string) bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
+	// Behind, if not nil, says which actors' cuts are too old on a worker.
+	Behind func(w *Worker, id string) bool
+	// Load, if not nil, gives the share of a worker's eight processors that is taken.
+	Load func(*Worker) float64
+	// AsS3 has the leaders from now on take the store for a cloud's, and keep followers near.
+	AsS3 bool
 	// Pace, if not nil, gives the bytes a second that each actor changes. Instances are then saved by the real machine and scheduler.
 	Pace func(id string) float64
 	// SaveFailures is the share of their captures, trials and uploads that fail, and OnSave, if not nil, sees each step as it begins.

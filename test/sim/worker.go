@@ -119,6 +119,9 @@ func (w *Worker) cutUntil() time.Duration {
 // capacity is what the worker says of itself.
 func (w *Worker) capacity() placement.Capacity {
 	c := placement.Capacity{Memory: w.Memory, MemoryFree: w.room(), CPUs: 64, StoreAway: w.storeAway(), Fault: w.Fault, Leaving: w.run.leaving}
+	if w.sim.Load != nil {
+		c.CPUs, c.Load = 8, w.sim.Load(w)
+	}
 	if w.run.detoured {
 		c.Fault = "cannot reach the store but through other workers"
 	}
@@ -314,7 +317,7 @@ func (r *run) describe(e life.Epoch) placement.Instance {
 	}
 	return placement.Instance{
 		ID: e.ID, Epoch: e.Epoch, Memory: r.sim.size(e.ID), Hot: heats[r.sim.Hot != nil && r.sim.Hot(e.ID)], Starved: r.instances[e.ID].starved(),
-		Busy:   r.sim.Working != nil && r.sim.Working(e.ID),
+		Busy: r.sim.Working != nil && r.sim.Working(e.ID), Late: r.sim.Behind != nil && r.sim.Behind(r.Worker, e.ID),
 		Crawls: r.Crawls, Unsaved: r.Unsaved, CutHolder: r.instances[e.ID].cutHolder,
 	}
 }

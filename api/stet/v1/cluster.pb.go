@@ -201,6 +201,8 @@ type RenewRequest struct {
 	// How many bytes of arriving actors' cold pages it can put in swap.
 	SwapFreeBytes int64  `protobuf:"varint,261,opt,name=swap_free_bytes,json=swapFreeBytes,proto3" json:"swap_free_bytes,omitempty"`
 	Cpus          uint32 `protobuf:"varint,6,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// The share of their time that has of late been used, or withheld by its host.
+	Load float32 `protobuf:"fixed32,320,opt,name=load,proto3" json:"load,omitempty"`
 	// The CPU's features and register layout, as JSON. Sent with a report.
 	Features []byte `protobuf:"bytes,7,opt,name=features,proto3" json:"features,omitempty"`
 	// Left out if the leader already has the newest.
@@ -312,6 +314,13 @@ func (x *RenewRequest) GetSwapFreeBytes() int64 {
 func (x *RenewRequest) GetCpus() uint32 {
 	if x != nil {
 		return x.Cpus
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetLoad() float32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -3038,6 +3047,8 @@ type Report_Instance struct {
 	Crawls bool `protobuf:"varint,130,opt,name=crawls,proto3" json:"crawls,omitempty"`
 	// Its checkpoints are long overdue, through no fault of its own.
 	Unsaved bool `protobuf:"varint,131,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// Its cuts have been older than they should be.
+	Late bool `protobuf:"varint,320,opt,name=late,proto3" json:"late,omitempty"`
 	// The address of the worker that has its newest provisional cut, while the store lacks that.
 	CutHolder string `protobuf:"bytes,135,opt,name=cut_holder,json=cutHolder,proto3" json:"cut_holder,omitempty"`
 	// The address of its follower, if that has long failed to keep up with its cuts.
@@ -3159,6 +3170,13 @@ func (x *Report_Instance) GetCrawls() bool {
 func (x *Report_Instance) GetUnsaved() bool {
 	if x != nil {
 		return x.Unsaved
+	}
+	return false
+}
+
+func (x *Report_Instance) GetLate() bool {
+	if x != nil {
+		return x.Late
 	}
 	return false
 }
@@ -3360,7 +3378,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x85\x06\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x9a\x06\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -3368,7 +3386,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x04 \x01(\x03R\vmemoryBytes\x12*\n" +
 	"\x11memory_free_bytes\x18\x05 \x01(\x03R\x0fmemoryFreeBytes\x12'\n" +
 	"\x0fswap_free_bytes\x18\x85\x02 \x01(\x03R\rswapFreeBytes\x12\x12\n" +
-	"\x04cpus\x18\x06 \x01(\rR\x04cpus\x12\x1a\n" +
+	"\x04cpus\x18\x06 \x01(\rR\x04cpus\x12\x13\n" +
+	"\x04load\x18\xc0\x02 \x01(\x02R\x04load\x12\x1a\n" +
 	"\bfeatures\x18\a \x01(\fR\bfeatures\x12'\n" +
 	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12*\n" +
 	"\achanges\x18\x8c\x01 \x01(\v2\x0f.stet.v1.ReportR\achanges\x12\x1d\n" +
@@ -3411,7 +3430,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xa6\n" +
+	"silence_ms\x18\x03 \x01(\x03R\tsilenceMs\"\xbb\n" +
 	"\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05needs\x18Z \x03(\tR\x05needs\x12\x14\n" +
@@ -3428,7 +3447,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05since\x18\x8c\x01 \x01(\x04R\x05since\x12\x13\n" +
 	"\x04gone\x18\x8d\x01 \x03(\tR\x04gone\x12-\n" +
 	"\x04held\x18\x96\x01 \x03(\v2\x18.stet.v1.Report.InstanceR\x04held\x12\x1c\n" +
-	"\tsame_held\x18\x9f\x01 \x01(\bR\bsameHeld\x1a\xa4\x04\n" +
+	"\tsame_held\x18\x9f\x01 \x01(\bR\bsameHeld\x1a\xb9\x04\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -3442,7 +3461,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03hot\x18\x05 \x01(\bH\x01R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12\x17\n" +
 	"\x06crawls\x18\x82\x01 \x01(\bR\x06crawls\x12\x19\n" +
-	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x1e\n" +
+	"\aunsaved\x18\x83\x01 \x01(\bR\aunsaved\x12\x13\n" +
+	"\x04late\x18\xc0\x02 \x01(\bR\x04late\x12\x1e\n" +
 	"\n" +
 	"cut_holder\x18\x87\x01 \x01(\tR\tcutHolder\x12$\n" +
 	"\rslow_follower\x18\x88\x01 \x01(\tR\fslowFollower\x12\x13\n" +

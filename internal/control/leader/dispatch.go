@@ -139,7 +139,7 @@ func reportOf(r *v1.Report) *placement.Report {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Cold: in.ColdBytes, Extra: in.ExtraMemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot,
 			Starved: in.Starved, Crawls: in.Crawls, Unsaved: in.Unsaved, Needs: reportedNeeds(r, in), CutHolder: in.CutHolder,
-			SlowFollower: in.SlowFollower, Busy: in.Busy,
+			SlowFollower: in.SlowFollower, Busy: in.Busy, Late: in.Late,
 		})
 	}
 	for _, in := range r.Standbys {

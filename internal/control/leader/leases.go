@@ -116,7 +116,7 @@ func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address, Zone: m.Zone, Cordon: m.Cordon,
 		Capacity: placement.Capacity{
-			Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, SwapFree: m.SwapFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway,
+			Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, SwapFree: m.SwapFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), Load: float64(m.Load), StoreAway: m.StoreAway,
 			Fault: m.Fault, Stalled: time.Duration(m.StalledMs) * time.Millisecond, Leaving: m.Leaving, Version: version.Of(m.Version),
 		},
 		Report: reportOf(cmp.Or(m.Report, m.Changes)), Features: string(m.Features), ClusterVersion: version.Of(m.ClusterVersion), Calm: time.Duration(m.CalmMs) * time.Millisecond,

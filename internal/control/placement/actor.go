@@ -68,8 +68,9 @@ type Record struct {
 	Growth int64 `json:"growth,omitempty"`
 	// Extra is the bytes that restores have added to its limit on memory. They count against its tenant's quota.
 	Extra int64 `json:"extra,omitempty"`
-	// Follower names the one that it was given when it was last busy.
+	// Follower names the one that it was last given. Quiet says that the actor has not been busy since it was given its first.
 	Follower string `json:"follower,omitempty"`
+	Quiet    bool   `json:"quiet,omitempty"`
 	// CutHolder names the worker that was last reported to have a provisional cut of it.
 	CutHolder string `json:"cut_holder,omitempty"`
 	// Reached is what its head is known to have had. It is stored when the actor comes to rest, and with any other change.
@@ -148,8 +149,8 @@ type actor struct {
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
-	// crawls and unsaved are as in its last [Instance].
-	crawls, unsaved bool
+	// crawls, unsaved and late are as in its last [Instance].
+	crawls, unsaved, late bool
 	// settlesUntil is when it may next be moved for its worker's sake.
 	settlesUntil time.Duration
 	// stuck is set while its worker says so, and finished once that commit has been made for it.

@@ -50,11 +50,17 @@ func TestTheSettingChoosesTheFollowersZone(t *testing.T) {
 		for i := range 90 {
 			f.runOn(fmt.Sprint("w", i%9)).hot = i%10 == 0
 		}
-		for owner, list := range f.round(burstTime) {
+		for owner, list := range f.lasting() {
+			inZone := 0
 			for id, follower := range list.Followers {
-				if same := f.nodes[owner].Zone == f.nodes[follower].Zone; same != near || f.Follower(f.now, id) != follower {
+				same := f.nodes[owner].Zone == f.nodes[follower].Zone
+				if inZone += flag(same); f.actors[id].hot && same != near || f.Follower(f.now, id) != follower {
 					t.Fatalf("with near=%v, %s is followed by %s, and inspect says %s", near, owner, follower, f.Follower(f.now, id))
 				}
+			}
+			// Each of the zone's two other workers has room for three.
+			if inZone != 6*flag(near) || mostFollowed(list) > 3 {
+				t.Fatalf("with near=%v, %d actors of %s are followed in its zone, and %d by one worker", near, inZone, owner, mostFollowed(list))
 			}
 			if len(list.Followers) != 10 {
 				t.Fatalf("%d of the ten actors of %s have followers", len(list.Followers), owner)
@@ -81,7 +87,7 @@ func TestOnlyALongIntervalCostsAnActorItsFollower(t *testing.T) {
 	}
 }
 
-func TestAWorkersBusyActorsGetDifferentFollowersOnceTheyHaveSettled(t *testing.T) {
+func TestAWorkersBusyActorsGetDifferentFollowers(t *testing.T) {
 	f := newFollowFleet(30, Config{NearFollowers: true})
 	for i := range 9 { // As many as its zone has other workers.
 		a := f.runOn("w0")
@@ -94,11 +100,6 @@ func TestAWorkersBusyActorsGetDifferentFollowersOnceTheyHaveSettled(t *testing.T
 		}
 		return len(followers)
 	}
-	hashed := distinct(f.round(time.Second))
-	if hashed == 9 || distinct(f.round(burstTime/2)) != hashed {
-		t.Fatalf("hashing found %d followers, or a burst has changed them", hashed)
-	}
-	f.round(burstTime)
 	if got := distinct(f.round(time.Second)); got != 9 {
 		t.Errorf("nine busy actors have %d followers", got)
 	}
@@ -116,7 +117,7 @@ func TestHotActorsAreSpreadOverFewFollowers(t *testing.T) {
 		all, a.hot, a.Follower = append(all, a), true, "w1"
 	}
 	urgent := f.round(time.Second)["w0"].Urgent
-	if lists := f.round(burstTime); len(lists["w1"].IDs) != len(all)/2 || !urgent {
+	if lists := f.lasting(); len(lists["w1"].IDs) != len(all)/2 || !urgent {
 		t.Errorf("w1 follows %d of 8, and their owner is told at once: %v", len(lists["w1"].IDs), urgent)
 	}
 }
@@ -172,14 +173,14 @@ func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
 }
 
 func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
-	f := newFollowFleet(18, Config{NearFollowers: true})
+	f := newFollowFleet(18, Config{})
 	var all []*actor
 	for i := range 72 {
 		a := f.runOn(fmt.Sprint("w", i%18))
 		all, a.hot, a.busy = append(all, a), i < 9, true
 	}
 	f.round(time.Second)
-	f.round(burstTime)
+	f.lasting()
 	needless := func(after time.Duration) (changes int) {
 		was := map[*actor]*node{}
 		for _, a := range all {
@@ -196,27 +197,59 @@ func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
 	for _, n := range f.nodeList[:10] {
 		n.Cordoned = true
 		changes := needless(5 * time.Second)
-		n.Cordoned, n.usualCPU = false, 1 // It is saturated for a while.
+		n.Cordoned, n.Load = false, 0.8 // That is what ten saturated seconds make of an average of 0.7.
 		changes += needless(10 * time.Second)
-		n.usualCPU = 0
+		n.Load = 0
 		if changes += needless(10 * time.Second); changes > 0 {
 			t.Fatalf("%d actors left a working follower as %s went and came", changes, n.Name)
 		}
 	}
-	for range 4 {
-		f.round(steadyTime)
-	}
-	for owner, list := range f.round(0) {
+	for owner, list := range f.lasting() {
 		if most := mostFollowed(list); most > 1 {
 			t.Errorf("in the end one worker follows %d actors of %s", most, owner)
 		}
 	}
 }
 
-// lasting returns what the workers are told once the present state has lasted for long enough to replace any follower.
+func TestAnOwnerChangesOneWorkingFollowerAtATimeAndNoneWhileItsCutsAreLate(t *testing.T) {
+	f := newFollowFleet(9, Config{BilledStore: true})
+	var all []*actor
+	for range 4 {
+		a := f.runOn("w0")
+		all, a.hot, a.late, a.Follower = append(all, a), true, true, "w1"
+		f.failovers.noteCutHolder(a, "w1")
+	}
+	for step, want := range []int{4, 3, 2, 1, 1} {
+		if got := mostFollowed(f.lasting()["w0"]); got != want {
+			t.Fatalf("at step %d, one worker follows %d", step, got)
+		}
+		for _, a := range all {
+			a.late = false
+			f.failovers.noteCutHolder(a, a.Follower)
+		}
+	}
+}
+
+func TestANewInstanceIsAsBusyAsTheLastUntilItKnows(t *testing.T) {
+	f := newFollowFleet(2, Config{})
+	a := f.runOn("w0")
+	a.busy = true
+	for i, hot := range []*bool{nil, new(false)} {
+		f.report(f.nodes["w1"].current, &Report{Version: uint64(2 + i), Instances: []Instance{{ID: a.ID, Epoch: 2, Hot: hot}}}, false)
+		if a.busy != (hot == nil) {
+			t.Errorf("after report %d, it is busy: %v", i, a.busy)
+		}
+	}
+}
+
+// lasting returns what the workers are told once no follower changes any more.
 func (f slotFleet) lasting() map[string]*FollowList {
-	f.round(time.Second)
-	return f.round(steadyTime)
+	for range 100 {
+		if lists := f.round(time.Second); len(f.Ready(f.now).Writes) == 0 {
+			return lists
+		}
+	}
+	panic("followers keep changing")
 }
 
 // mostFollowed returns the most actors of an owner that one worker follows.
@@ -238,8 +271,8 @@ func TestTheLastWorkerOfAZoneThatHasNotLaggedDoesNotFollowAll(t *testing.T) {
 		f.nodes[name].slowUntil = f.now + doubt
 	}
 	f.round(time.Second)
-	if most := mostFollowed(f.round(burstTime)["w0"]); most != 3 {
-		t.Errorf("one of five workers follows %d of 15", most)
+	if most := mostFollowed(f.lasting()["w0"]); most != 2 {
+		t.Errorf("one of 17 workers follows %d of 15", most)
 	}
 }
 
@@ -282,7 +315,7 @@ func TestABusyActorLeavesASaturatedFollowerForTheLeastLoaded(t *testing.T) {
 		w9Free int64
 		want   string
 	}{{8, 0, 1 << 40, "w3"}, {9, 5, 1 << 40, "w9"}, {9, 0, 1 << 39, "w6"}} {
-		a.Follower, f.nodes["w3"].usualCPU, f.nodes["w6"].usualCPU, f.nodes["w9"].DiskFree = "w3", step.w3, step.w6, step.w9Free
+		a.Follower, f.nodes["w3"].Load, f.nodes["w6"].Load, f.nodes["w9"].DiskFree = "w3", step.w3/10, step.w6/10, step.w9Free
 		if got := f.lasting()["w0"].Followers[a.ID]; got != step.want {
 			t.Errorf("with %+v, it is followed by %s", step, got)
 		}

@@ -9,6 +9,12 @@ package placement
 //   - A moving one goes to the least loaded of 256, by preference in its zone. A hot actor prefers its follower.
 //   - A resuming one goes to the worker that suspended it and has kept a copy, unless that is much busier.
 //
+// # Followers
+//
+// A worker's load is the share of its processors' time that was used or withheld over about 30 s. It is too busy for an actor if that, with
+// the busy siblings that it follows, is over 70% and an eighth more than the fleet's mean. The present follower may have another eighth.
+// A worker that follows under half as many actors as the others is given idle ones.
+//
 // # Many deaths at once
 //
 // A zone is lost when three quarters of it have been silent for 4 s, while nine tenths of the other workers are heard. For 30 s,

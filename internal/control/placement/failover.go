@@ -47,11 +47,6 @@ type failover struct {
 	// ownerDue is until when the owner may yet name newHolder. It is 0 once it has.
 	ownerDue time.Duration
 	slow     slowFollowers
-	// settlesAt is 0 unless the actor is busy. From then on it may be dealt another follower.
-	settlesAt time.Duration
-	// dealt says that its follower is no longer one of chance. Unless leavesAt is 0, a better one has been found, and may replace that from then on.
-	dealt    bool
-	leavesAt time.Duration
 	// standby is nil unless a worker has been asked for a frozen copy.
 	standby *standby
 	// bequeathed, unless it is nil, is the Prepare of the last copy that was left to a Start, which may never arrive.
@@ -82,7 +77,7 @@ func (fo *failovers) ran(a *actor, t *tenure) {
 // hasStandby reports whether a worker has, or is making, a frozen copy.
 func (f *failover) hasStandby() bool { return f.standby != nil && !f.standby.failed() }
 
-// Followers visits every actor and names the followers of the busy ones. It leaves the rest of the work to [Followers.Lists].
+// Followers visits every actor and names its follower. It leaves the rest of the work to [Followers.Lists].
 func (s *Scheduler) Followers() Followers { return s.FollowersWithPauses(func() {}) }
 
 // FollowersWithPauses is Followers for a fleet in which that takes long. Pause may let others use the scheduler, but not for another round.

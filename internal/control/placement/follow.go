@@ -13,8 +13,7 @@ import (
 )
 
 // An actor's follower is the worker that keeps a copy of its packs, and is the first choice if its own worker dies.
-// It is found by rendezvous hashing, so a new leader finds the same one, and a worker that joins or leaves changes only
-// its own share. A busy actor's is too important to leave to chance, so its record names one, which deal.go chooses.
+// Its record names one, which deal.go chooses, so a new leader finds the same. Until then it is found by rendezvous hashing.
 // No acknowledged work depends on it. See journal/followers.md, journal/lost-zone.md and journal/followers-on-s3.md.
 
 // Followers is what decides each actor's follower, at one moment. It shares nothing with the scheduler.
@@ -93,10 +92,11 @@ func (fo *failovers) candidates() (all []candidate) {
 }
 
 // The ranks of a follower add up, and each outweighs all before it. One of another version takes no cut at all, and a slow one takes
-// them late. One with another processor may be unable to run the actor.
+// them late. One with another processor may be unable to run the actor. One in the actor's own zone dies with that,
+// which counts unless followers are to be near.
 const (
 	otherWorker = 1 << iota
-	rightZone
+	safeZone
 	sameProcessor
 	keepsUp
 	likeVersion
@@ -109,8 +109,8 @@ func (f *followed) rank(w *candidate) int {
 		return 0
 	}
 	rank := otherWorker
-	if same := w.zone == f.on.zone; same == f.near || same && w.zone == "" {
-		rank += rightZone
+	if f.near || w.zone != f.on.zone || w.zone == "" {
+		rank += safeZone
 	}
 	if w.processor == f.on.processor {
 		rank += sameProcessor
@@ -124,25 +124,33 @@ func (f *followed) rank(w *candidate) int {
 	return rank
 }
 
+// far reports whether the cuts that a follower is sent would cross zones, and should not.
+func (f *followed) far(w *candidate) bool { return f.near && w.zone != f.on.zone }
+
+func (f *followed) hash() uint64 { return xxhash.Sum64String(f.id) }
+
+// score is a worker's in the rendezvous for the actor with that hash.
+func (w *candidate) score(hash uint64) uint64 {
+	score := (hash ^ w.hash) * 0x9e3779b97f4a7c15
+	return (score ^ score>>32) * 0xd6e8feb86659fd93
+}
+
 // choose returns the follower among workers, or the zero value if there is none. Of those with the highest rank it takes
-// the ones with the least excess, if that is not nil, and of them the named one, or else the one with the highest hash.
-func (f *followed) choose(workers []candidate, excess func(*node) int) (best candidate) {
-	const ideal = idealRank << 32
+// the named one, or else the one with the highest score, by preference of those that are not far.
+func (f *followed) choose(workers []candidate) (best candidate) {
+	const ideal = 2*idealRank + 1
 	var highest uint64
-	hash, most := xxhash.Sum64String(f.id), 1
+	hash, most := f.hash(), 2*otherWorker
 	for i := range workers {
 		w := &workers[i]
-		score := (hash ^ w.hash) * 0x9e3779b97f4a7c15
-		if score = (score ^ score>>32) * 0xd6e8feb86659fd93 >> 1; w.node == f.named {
+		score := w.score(hash)
+		if w.node == f.named {
 			score = math.MaxUint64
 		}
 		if most == ideal && score < highest {
 			continue
 		}
-		worth := f.rank(w) << 32
-		if excess != nil && worth >= most {
-			worth -= excess(w.node)
-		}
+		worth := 2*f.rank(w) + flag(w.node == f.named || !f.far(w))
 		if worth > most || worth == most && score >= highest {
 			best, most, highest = *w, worth, score
 		}
@@ -163,11 +171,11 @@ func (fo *failovers) follower(a *actor, on *node) *node {
 	if w := fo.candidate(f.named); f.named != nil && f.named.mayFollow() && f.rank(&w) == idealRank {
 		return f.named
 	}
-	if n := f.choose(fleet.followers, nil).node; n != nil && n.mayFollow() {
+	if n := f.choose(fleet.followers).node; n != nil && n.mayFollow() {
 		return n
 	}
 	fleet.followers = fo.candidates()
-	return f.choose(fleet.followers, nil).node
+	return f.choose(fleet.followers).node
 }
 
 // firstFollower returns the address of the follower that an actor will have on a worker, or "" if that one would take no cut.
@@ -195,7 +203,7 @@ func (fo *failovers) prefer(need *need, a *actor, from *node) {
 	need.scatters = true
 	if n := fo.cutHolder(a); n != nil && n.mayFollow() && fo.canCommit(n) {
 		need.warm, need.warmth = n, hotWarmth
-	} else if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.hot || a.busy {
+	} else if need.warm, need.warmth = fo.follower(a, from), failoverWarmth; a.works() {
 		need.warmth = hotWarmth
 	}
 }
@@ -246,14 +254,10 @@ func (p *pacer) running(actors []*actor) iter.Seq[*actor] {
 
 func (fo *failovers) followers(work *pacer) Followers {
 	known := slices.AppendSeq(make([]*actor, 0, len(fo.s.actors)), maps.Values(fo.s.actors))
-	all, busy := known[:0], make([]*actor, 0, len(known))
+	all := known[:0]
 	for a := range work.running(known) {
-		if !a.wantsFollower() {
-			continue
-		}
-		all = append(all, a)
-		if a.failover.noteBusy(fo.s.now, a.hot || a.busy) {
-			busy = append(busy, a)
+		if a.wantsFollower() {
+			all = append(all, a)
 		}
 	}
 	f := Followers{workers: fo.candidates(), actors: make([]followed, 0, len(all))}
@@ -265,7 +269,7 @@ func (fo *failovers) followers(work *pacer) Followers {
 		able[w.node] = true
 	}
 	changed := fo.replaceSlow(work.running(all))
-	f.Changes = fo.deal(busy, f.workers, near, changed, work)
+	f.Changes = fo.deal(all, f.workers, near, changed, work)
 	for a := range work.running(all) {
 		entry := fo.followed(a, a.at.node)
 		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles
@@ -302,13 +306,18 @@ func (f Followers) Lists() map[string]*FollowList {
 		}
 		return lists[w.address]
 	}
+	byNode := make(map[*node]candidate, len(f.workers))
 	for _, w := range f.workers {
 		listOf(w)
+		byNode[w.node] = w
 	}
 	for _, a := range f.actors {
 		owner := listOf(a.on)
 		owner.Urgent = owner.Urgent || a.urgent
-		w := a.choose(f.workers, nil)
+		w, named := byNode[a.named]
+		if !named || a.rank(&w) != idealRank {
+			w = a.choose(f.workers)
+		}
 		if holder := lists[a.holder]; holder != nil && a.holder != w.address && a.holder != a.on.address {
 			holder.IDs = append(holder.IDs, a.id) // It keeps its cut until the next follower has one.
 		}

@@ -16,9 +16,11 @@ func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
 	for range actors {
 		a := f.create("")
 		a.Spec.Sooner, a.Phase = true, Running
+	}
+	lists := f.lasting()
+	for _, a := range f.actors {
 		followers[a] = f.failovers.follower(a, a.at.node)
 	}
-	lists := f.Followers().Lists()
 	for address, list := range lists {
 		if ids := list.IDs; len(ids) < actors/workers*2/3 || len(ids) > actors/workers*4/3 {
 			t.Errorf("%s follows %d actors", address, len(ids))

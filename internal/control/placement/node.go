@@ -49,8 +49,6 @@ type node struct {
 	cpu                    float64
 	hot, incomingHot       int
 	incoming, outgoing     int
-	// usualCPU is the average of cpu over about burstTime.
-	usualCPU float64
 	// slots counts the actors that may have each slot, of those that run here or are on their way.
 	slots map[int]int
 	// left holds the actors that a drain took from it and that do not run yet.
@@ -88,8 +86,8 @@ type node struct {
 	lacksStore bool
 	// storeAwayAt is when it last said that it cannot reach the store.
 	storeAwayAt time.Duration
-	// unsaved counts the instances that it reports so.
-	unsaved int
+	// These count the instances that it reports so. Working ones are busy or hot.
+	unsaved, late, working int
 	// reliefAt is when an actor may next be moved for its strain.
 	strain   strain
 	reliefAt time.Duration
@@ -149,6 +147,8 @@ type Capacity struct {
 	// Disk is zero if the worker does not say. DiskFree is the room for further actors' files.
 	Disk, DiskFree int64
 	CPUs           int
+	// Load is the share of its processors' time that has of late been used, or withheld by its host. It is zero if the worker does not say.
+	Load float64
 	// StoreAway says that it cannot reach the store.
 	StoreAway bool
 	// Fault, unless it is empty, says why it should have no actors, in words that follow its name.
@@ -264,7 +264,6 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	if n.current != t {
 		n.shunUntil = 0
 	}
-	n.usualCPU += (n.cpu - n.usualCPU) * min(1, float64(now-t.heard)/float64(burstTime))
 	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
 	if r.Restarting {
 		n.graceEnds = max(n.graceEnds, now)

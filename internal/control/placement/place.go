@@ -150,6 +150,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	if s.now < n.shunUntil || s.slow(n) || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
+	if n.strain == overloaded && n != need.warm {
+		cost += 10 // That outweighs any load.
+	}
 	if need.not != nil && n.busy() {
 		cost += 0.2 // A drain would wait for it.
 	}

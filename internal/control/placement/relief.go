@@ -16,13 +16,13 @@ const (
 	unstrained strain = iota
 	shortOfMemory
 	notSaving
-	tooHot
+	overloaded
 )
 
 const (
 	// A worker is short of memory with less than scant percent free, until it has ample again.
 	scant, ample = 4, 7
-	// mostHot is how many hot actors a worker may keep, however few the others have.
+	// More than mostHot hot actors can fill a worker's link or disk before its processors.
 	mostHot = 4
 	// reliefGap lets a worker's figures show the last move, and reliefRest spaces the searches that find nothing.
 	reliefGap, reliefRest = 2 * time.Second, 10 * time.Second
@@ -31,13 +31,13 @@ const (
 )
 
 var strains = [...]struct {
-	// after is for how long it must have lasted. A build makes an actor hot for a while, and workers find a slow store one after another.
+	// after is for how long it must have lasted. A failover makes cuts late for a while, and workers find a slow store one after another.
 	after time.Duration
 	text  string
 }{
 	shortOfMemory: {reliefGap, "it is short of memory"},
 	notSaving:     {patience, "its actors go unsaved"},
-	tooHot:        {time.Minute, ""},
+	overloaded:    {reliefRest, "it has too much to do to keep its actors' cuts young"},
 }
 
 func (n *node) freeAfter(memory, percent int64) int64 {
@@ -51,10 +51,18 @@ func (n *node) judgeStrain() strain {
 		return shortOfMemory
 	case n.unsaved > 0 && (n.strain == notSaving || 4*n.unsaved >= len(n.current.running)):
 		return notSaving
-	case n.hot > mostHot:
-		return tooHot
+	case n.late > 0 && (n.load() > Saturation || n.hot > mostHot):
+		return overloaded
 	}
 	return unstrained
+}
+
+// gap is the time between two moves. The load is an average, and shows a move late.
+func (st strain) gap() time.Duration {
+	if st == overloaded {
+		return reliefRest
+	}
+	return reliefGap
 }
 
 // relieve follows a renewal.
@@ -70,15 +78,15 @@ func (s *Scheduler) relieve(n *node) {
 		}
 	}
 	if n.outgoing > 0 {
-		n.reliefAt = max(n.reliefAt, s.now+reliefGap)
+		n.reliefAt = max(n.reliefAt, s.now+n.strain.gap())
 	}
 	if n.strain == unstrained || s.now < n.reliefAt || n.sheds() || n.StoreAway || !s.Warm() || !s.answers(n.current) {
 		return
 	}
-	if s.survey().room < s.pending() || n.strain == tooHot && s.Storm() { // Actors that run nowhere come first.
+	if s.survey().room < s.pending() || n.strain == overloaded && s.Storm() { // Actors that run nowhere come first.
 		return
 	}
-	n.reliefAt = s.now + reliefGap
+	n.reliefAt = s.now + n.strain.gap()
 	if a, to := s.findRelief(n); a == nil {
 		n.reliefAt = s.now + reliefRest
 	} else if s.admit(&s.relieved, n, func(o *node) bool { return o.outgoing == 0 }) {
@@ -97,10 +105,9 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 			continue
 		}
 		relieves := func(to *node) bool {
-			hot := to.hot + to.incomingHot + 1
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
 			return to.freeAfter(to.incomingMemory+to.memoryFor(need), ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
-				(n.strain != tooHot || hot < n.hot && to.Processor == n.Processor) && to.clashes(need.slots) == 0
+				(n.strain != overloaded || to.unburdens(n, a) && to.Processor == n.Processor) && to.clashes(need.slots) == 0
 		}
 		if to := s.cheapest(need, relieves); to != nil {
 			if to.Processor != n.Processor {
@@ -113,16 +120,37 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 	return nil, nil
 }
 
+// unburdens reports whether a worker would keep its cuts young with an actor of the overloaded worker from.
+// Its load may not yet show the last that it was given, so its actors are counted too.
+func (n *node) unburdens(from *node, a *actor) bool {
+	var added share
+	added.add(a, 1)
+	own := share{busy: n.working + n.incoming, hot: n.hot + n.incomingHot}
+	load := max(n.load(), n.part(own.cores())) + n.part(added.cores())
+	if n.late > 0 || load > Saturation-loadStep {
+		return false
+	}
+	if from.load() > Saturation {
+		return !a.hot || own.hot < from.hot
+	}
+	return own.hot+1 < from.hot
+}
+
 // movable returns the actors whose leaving would help a worker, best first: the smallest that suffices, or else the largest.
+// A hot actor's move is the most work, so the others go before it from a saturated worker.
 func (s *Scheduler) movable(n *node) []*actor {
 	all := slices.DeleteFunc(n.current.running.sorted(), func(a *actor) bool {
-		return a.command != nil || a.request != nil || s.wantsRest(a) || s.now < a.settlesUntil || n.strain == tooHot && !a.hot || n.strain == notSaving && !a.unsaved
+		return a.command != nil || a.request != nil || s.wantsRest(a) || s.now < a.settlesUntil || n.strain == notSaving && !a.unsaved ||
+			n.strain == overloaded && !a.hot && (!a.busy || n.load() <= Saturation)
 	})
 	var lack int64
 	if n.strain == shortOfMemory {
 		lack = -n.freeAfter(0, ample)
 	}
 	slices.SortStableFunc(all, func(a, b *actor) int {
+		if n.strain == overloaded && a.hot != b.hot {
+			return flag(a.hot) - flag(b.hot)
+		}
 		return cmp.Or(cmp.Compare(min(b.memory, lack), min(a.memory, lack)), cmp.Compare(a.memory, b.memory))
 	})
 	return all

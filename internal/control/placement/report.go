@@ -77,6 +77,8 @@ type Instance struct {
 	Starved bool
 	// Crawls says that its memory is being loaded very slowly, and Unsaved that its checkpoints are long overdue through no fault of its own.
 	Crawls, Unsaved bool
+	// Late says that its cuts have been older than they should be.
+	Late bool
 	// Needs is what its last generation needs of a worker's features, or "" for all that its own worker has.
 	Needs string
 	// CutHolder is the address of the worker that has its newest provisional cut, while the store lacks that.
@@ -105,7 +107,8 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 		s.failovers.noteHeld(t, r.Held, t.version == 0)
 	}
 	t.instances = r.whole(t.instances)
-	t.version, t.node.memory, t.node.cpu, t.node.hot, t.node.unsaved = r.Version, 0, 0, 0, 0
+	t.version, t.node.memory, t.node.cpu = r.Version, 0, 0
+	t.node.hot, t.node.working, t.node.unsaved, t.node.late = 0, 0, 0, 0
 	if t == t.node.current {
 		t.node.noteForwarded(s.now, r.Forwarded)
 	}
@@ -141,12 +144,8 @@ func (s *Scheduler) report(t *tenure, r *Report, brief bool) {
 
 func (n *node) weigh(in *Instance) {
 	n.memory, n.cpu = n.memory+in.Memory, n.cpu+in.CPU
-	if in.countsHot {
-		n.hot++
-	}
-	if in.Unsaved {
-		n.unsaved++
-	}
+	n.hot, n.working = n.hot+flag(in.countsHot), n.working+flag(in.countsHot || in.Busy)
+	n.unsaved, n.late = n.unsaved+flag(in.Unsaved), n.late+flag(in.Late)
 }
 
 // sightEvery is about how often the instances that have not changed are taken again, such as for a cut's holder that was unknown before.
@@ -196,7 +195,8 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 		a.head = nil
 		s.touch(a)
 	}
-	a.epoch, a.memory, a.cold, a.disk, a.busy = in.Epoch, in.Memory, in.Cold, in.Disk, in.Busy
+	a.epoch, a.memory, a.cold, a.disk, a.late = in.Epoch, in.Memory, in.Cold, in.Disk, in.Late
+	a.busy = in.Busy || a.busy && in.Hot == nil // A new instance has yet to learn its pace.
 	s.locate(a, t)
 	a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs
 	if in.Extra != nil && *in.Extra != a.Extra && a.Phase != "" {

@@ -35,8 +35,8 @@ func (s *Scheduler) countDisplaced(a *actor) {
 	if a.displaced {
 		s.displaced++
 	}
-	// A leader that has never heard of the actor's pace goes by its record, which names a follower only if it has been busy.
-	if a.pressing = a.displaced && (a.hot || a.busy || a.at == nil && a.lastOn == nil && a.Follower != ""); a.pressing {
+	// A leader that has never heard of the actor's pace goes by its record, which says whether it has been busy.
+	if a.pressing = a.displaced && (a.works() || a.at == nil && a.lastOn == nil && a.Follower != "" && !a.Quiet); a.pressing {
 		s.pressing++
 	}
 }

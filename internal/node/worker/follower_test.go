@@ -16,7 +16,7 @@ func TestAFollowerIsSlowOnlyAfterItHasHadTimeToCatchUp(t *testing.T) {
 			if i%soundEvery == 0 {
 				s.SlowFollower = ""
 			}
-			if slow := watch.sample(s); slow == address {
+			if slow := watch.sample(s, false); slow == address {
 				return i
 			} else if slow != "" {
 				t.Fatalf("%s is blamed for %s", slow, address)
@@ -31,9 +31,9 @@ func TestAFollowerIsSlowOnlyAfterItHasHadTimeToCatchUp(t *testing.T) {
 		t.Errorf("the next, which catches up for moments, is slow after %d s", n)
 	}
 	for range slowSamples + 1 {
-		watch.sample(actor.Status{Memory: 1 << 30})
+		watch.sample(actor.Status{Memory: 1 << 30}, false)
 	}
-	if slow := watch.sample(actor.Status{Memory: 1 << 30}); slow != "" {
+	if slow := watch.sample(actor.Status{Memory: 1 << 30}, false); slow != "" {
 		t.Errorf("%s has recovered, and is still slow", slow)
 	}
 }
@@ -45,20 +45,46 @@ func TestAFollowerThatLagsLessThanANewOneWouldIsKept(t *testing.T) {
 		if i >= 15 { // Its first cut has taken as long.
 			s.FollowerAt = time.Now().Add(-12 * time.Second)
 		}
-		if watch.sample(s) != "" {
+		if watch.sample(s, false) != "" {
 			t.Fatalf("it is slow after %d s", i)
 		}
 	}
-	if s.FollowerAt = time.Now().Add(-time.Minute); watch.sample(s) != "a" {
+	if s.FollowerAt = time.Now().Add(-time.Minute); watch.sample(s, false) != "a" {
 		t.Error("it is kept with a cut of a minute ago")
 	}
 }
 
-func TestOnABilledStoreAnActorIsNotHotForBeingAhead(t *testing.T) {
-	u, ahead := usage{checkpoints: 1}, actor.Status{Cuts: 2, ChangedBytes: 1 << 20, CutHolder: "a"}
-	for _, billed := range []bool{false, true} {
-		if hot, _ := u.heat(ahead, 1e9, billed); hot == billed {
-			t.Errorf("with billed=%v, it is hot: %v", billed, hot)
+func TestASaturatedOwnerBlamesOnlyAFollowerThatTakesNothing(t *testing.T) {
+	for _, c := range []struct {
+		saturated bool
+		rate      uint64
+		blamed    bool
+	}{{true, 18 << 20, false}, {true, 100 << 10, true}, {false, 18 << 20, true}} {
+		var watch followerWatch
+		s, blamed := actor.Status{Memory: 1 << 30, SlowFollower: "a"}, false
+		for range 100 {
+			s.FollowerBytes += c.rate
+			blamed = watch.sample(s, c.saturated) != "" || blamed
+		}
+		if blamed != c.blamed {
+			t.Errorf("with %+v, it is blamed: %v", c, blamed)
+		}
+	}
+}
+
+func TestAnActorIsLateWhileItsCutsAreMostlyOld(t *testing.T) {
+	for period, want := range map[int]bool{3: false, 8: false, 20: true} {
+		var u usage
+		s, now, late := actor.Status{}, time.Now(), false
+		for i := range 100 {
+			if now = now.Add(time.Second); i%period == 0 {
+				s.FollowerAt = now
+			}
+			u.late = u.isLate(s, 5*time.Second, now)
+			late = late || u.late
+		}
+		if late != want {
+			t.Errorf("with a cut every %d s, it is late: %v", period, late)
 		}
 	}
 }

@@ -23,10 +23,17 @@ type followerWatch struct {
 	address string
 	// late rises by two for each sample at which the follower is not sound and falls by one for each other, so that one which catches up for moments still counts.
 	late int64
+	// sent is what the actor's followers had taken at the last sample.
+	sent uint64
 }
 
-// sample returns the address of the follower if that is slow, and otherwise "".
-func (f *followerWatch) sample(s actor.Status) string {
+// sample returns the address of the follower if that is slow, and otherwise "". An owner whose own processors are saturated
+// sends slowly, and would to any follower. So it blames only one that takes next to nothing.
+func (f *followerWatch) sample(s actor.Status, saturated bool) string {
+	if saturated && s.FollowerBytes-f.sent >= crawlBytes {
+		s.SlowFollower = ""
+	}
+	f.sent = s.FollowerBytes
 	catchUp := slowSamples + (s.Memory+min(s.Disk, 2*s.Memory))/followerRate
 	enough := 2 * catchUp
 	switch s.SlowFollower {
@@ -35,7 +42,7 @@ func (f *followerWatch) sample(s actor.Status) string {
 	case f.address:
 		f.late = min(f.late+2, enough+slowSamples)
 	default:
-		*f = followerWatch{s.SlowFollower, 2}
+		f.address, f.late = s.SlowFollower, 2
 	}
 	if f.late < enough || time.Since(s.FollowerAt) < time.Duration(catchUp)*time.Second {
 		return ""
@@ -66,10 +73,25 @@ func (l *loadWatch) sample(loaded, left int64) bool {
 	return l.samples >= crawlSamples && sum < enough && left > max(sum, enough/2)
 }
 
+// isLate takes a sample, and reports whether an actor's newest cut has of late mostly been older than its interval.
+func (u *usage) isLate(s actor.Status, interval time.Duration, now time.Time) bool {
+	if interval > 0 && cutAge(s, now) > interval+time.Second {
+		u.lateness = min(u.lateness+1, slowSamples)
+	} else {
+		u.lateness = max(u.lateness-1, 0)
+	}
+	return u.lateness == slowSamples || u.late && u.lateness > 0
+}
+
+// cutAge returns the age of the newest cut that the store or the follower has.
+func cutAge(s actor.Status, now time.Time) time.Duration {
+	return min(now.Sub(s.CutAt), now.Sub(s.FollowerAt))
+}
+
 // goesUnsaved takes a sample, and reports whether an actor's checkpoint has long been overdue although nothing about the actor prevents it.
 // It counts samples, so the time before a restore or a worker's restart is held against nobody.
 func (u *usage) goesUnsaved(s actor.Status, interval time.Duration, now time.Time) bool {
-	if u.overdue++; interval <= 0 || s.LastError != "" || min(now.Sub(s.CutAt), now.Sub(s.FollowerAt))-unsavedSlack <= interval {
+	if u.overdue++; interval <= 0 || s.LastError != "" || cutAge(s, now)-unsavedSlack <= interval {
 		u.overdue = 0
 	}
 	return u.overdue > unsavedSamples+s.Memory/unsavedRate

@@ -279,6 +279,7 @@ func (w *worker) renew(ctx context.Context, a lease.Attempt) (lease.Verdict, err
 		Leaving: w.leaving.Load(), Version: uint32(version.Current), ClusterVersion: w.cluster.Heard(), ClockMs: time.Now().UnixMilli(),
 	}
 	req.Restarting = w.ctx.Err() != nil || w.recovering.Err() == nil
+	req.Load = w.processors.load()
 	req.Pulse = w.receipt.last()
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	health := w.health.Load()

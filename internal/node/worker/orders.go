@@ -130,7 +130,6 @@ func (s orders) Follow(ctx context.Context, req *connect.Request[v1.FollowReques
 			return nil, err
 		}
 	}
-	s.worker.billedStore.Store(req.Msg.BilledStore)
 	if host := s.worker.actors(); host != nil {
 		host.SetBilledStore(req.Msg.BilledStore)
 	}

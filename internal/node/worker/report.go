@@ -37,7 +37,7 @@ type load struct {
 	hot                      *bool
 	needs, cutHolder         string
 	slowFollower             string
-	busy                     bool
+	busy, late               bool
 	starved, crawls, unsaved bool
 }
 
@@ -56,10 +56,10 @@ type usage struct {
 	// overdue counts the samples in a row at which its checkpoint was.
 	overdue  int64
 	follower followerWatch
-	// rate is a running average of the bytes that it changes in a second.
-	rate    float64
-	sampled time.Time
-	counted time.Time // when checkpoints last rose
+	pace     pace
+	// lateness rises at each sample at which its newest cut is too old, and falls at each other.
+	lateness int
+	sampled  time.Time
 }
 
 // expect counts a restored instance at its full size, until its memory is loaded.
@@ -97,36 +97,8 @@ func (u *usage) claims() (memory, swap int64) {
 	return u.unloaded - swap + max(0, u.swapped-u.cold), swap
 }
 
-// hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
-const hotRate = 10 << 20
-
-// hiccup is the age up to which any actor's last commit may be behind its follower's cut.
-const hiccup = 3 * time.Second
-
 // starvation is how long an actor waits for pages, on a worker that cannot reach the store, before it is better off rolled back.
 const starvation = 10 * time.Second
-
-// heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
-// It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
-// So is one whose follower has been ahead of the store for longer than a hiccup, unless that is billed, where every actor's is.
-func (u *usage) heat(s actor.Status, interval time.Duration, billed bool) (hot, known bool) {
-	if u.checkpoints == 0 || s.Cuts == u.checkpoints {
-		return false, false
-	}
-	behind := s.CutHolder != "" && time.Since(s.CutAt) > hiccup
-	return behind && !billed || interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Cuts-u.checkpoints), true
-}
-
-// An actor is busy from when it changes busyRate bytes a second, on average over about busySamples seconds, until it changes half as many.
-const busyRate, busySamples = 1 << 20, 30
-
-// isBusy takes a sample. It leaves out the first cut, which may be a full one.
-func (u *usage) isBusy(s actor.Status) bool {
-	if u.checkpoints > 0 {
-		u.rate += (float64(s.ChangedBytes-u.changed) - u.rate) / busySamples
-	}
-	return u.rate > busyRate || u.busy && u.rate > busyRate/2
-}
 
 // An entry is all that a report says of an instance.
 type entry struct {
@@ -163,7 +135,7 @@ func (w *worker) reportLocked() *v1.Report {
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory - r.usage.cold, ColdBytes: r.usage.cold, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
 			Crawls: r.usage.crawls, Unsaved: r.usage.unsaved, Needs: listNeeds(report, r.usage.needs), ExtraMemoryBytes: new(r.usage.extra), CutHolder: r.usage.cutHolder,
-			SlowFollower: r.usage.slowFollower, Busy: r.usage.busy,
+			SlowFollower: r.usage.slowFollower, Busy: r.usage.busy, Late: r.usage.late,
 		})
 	}
 	for _, e := range state.Standbys {
@@ -218,26 +190,30 @@ func (w *worker) watchUsage() error {
 	var loads loadWatch
 	for crawling := false; timers.Sleep(w.ctx, time.Second) == nil; {
 		var loaded, left int64
+		if err := w.processors.sample(); err != nil {
+			slog.Warn("cannot sample the load", "error", err)
+		}
 		for _, r := range w.all() {
 			s, now := r.Status(), time.Now()
 			w.mu.Lock()
 			u := &r.usage
 			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
-			interval := r.Spec().Interval
-			if count := s.Cuts - u.checkpoints; count > 0 {
-				interval, u.counted = min(interval, now.Sub(u.counted)/time.Duration(count)), now
+			if s.Cuts > u.checkpoints {
 				w.pauses.Observe(s.LastPause.Seconds())
 			}
-			if hot, known := u.heat(s, interval, w.billedStore.Load()); known && (u.hot == nil || *u.hot != hot) {
-				u.hot = &hot
+			if late := u.isLate(s, r.Spec().Interval, now); late != u.late {
+				u.late = late
+				w.version++
+			}
+			if u.notePace(s) {
 				w.version++
 			}
 			if s.Needs != u.needs || s.CutHolder != u.cutHolder {
 				u.needs, u.cutHolder = s.Needs, s.CutHolder
 				w.version++
 			}
-			if busy, slow := u.isBusy(s), u.follower.sample(s); busy != u.busy || slow != u.slowFollower {
-				u.busy, u.slowFollower = busy, slow
+			if slow := u.follower.sample(s, w.processors.saturated()); slow != u.slowFollower {
+				u.slowFollower = slow
 				w.version++
 			}
 			if !s.Waiting || !w.storeAway.Load() {

@@ -130,9 +130,8 @@ type worker struct {
 	health    atomic.Pointer[health]
 	storeAway atomic.Bool
 	// crossed counts the bytes that workers of other zones have sent.
-	crossed atomic.Uint64
-	// billedStore is as the leader has last said.
-	billedStore atomic.Bool
+	crossed    atomic.Uint64
+	processors processorWatch
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	pauses           prometheus.Histogram

@@ -1,0 +1,58 @@
+package worker
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/node/actor"
+)
+
+func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
+	const mib = 1 << 20
+	for name, c := range map[string]struct {
+		// It is cut every so many seconds, and has then changed so much.
+		period, changed uint64
+		late, busy, hot bool
+	}{
+		"idle":                    {1, 4096, false, false, false},
+		"typical":                 {1, 5 * mib, false, true, false},
+		"typical, and seldom cut": {30, 150 * mib, false, true, false},
+		"hot":                     {2, 40 * mib, false, true, true},
+		"in bursts":               {60, 2048 * mib, false, true, true},
+		"hot, and stalled":        {200, 1024 * mib, true, true, true},
+	} {
+		u := usage{load: load{late: c.late}}
+		s := actor.Status{Cuts: 1, ChangedBytes: 1000 * mib, CutHolder: "ahead of the store"}
+		for second := uint64(1); second < 600; second++ {
+			if second%c.period == 0 {
+				s.Cuts, s.ChangedBytes = s.Cuts+1, s.ChangedBytes+c.changed
+			}
+			u.notePace(s)
+			u.checkpoints, u.changed = s.Cuts, s.ChangedBytes
+			hot := u.hot != nil && *u.hot
+			if hot && !c.hot || second < paceSamples && u.hot != nil && !hot || second > 200 && (u.hot == nil || hot != c.hot || u.busy != c.busy) {
+				t.Fatalf("%s: after %d s it is busy: %v, and hot: %v", name, second, u.busy, hot)
+			}
+		}
+	}
+}
+
+func TestTheLoadCountsWithheldTimeOfTheWorkersOwnProcessors(t *testing.T) {
+	var p processorWatch
+	for i := range 5 {
+		now := float64(1000 + i)
+		p.add(map[int64]procfs.CPUStat{
+			0: {User: now / 2, Steal: now / 2},
+			1: {System: now / 2, Iowait: now / 2},
+			2: {Idle: now},
+		}, func(number int) bool { return number < 2 })
+	}
+	if math.Abs(float64(p.load())-0.75) > 0.001 || !p.saturated() {
+		t.Errorf("the load is %v", p.load())
+	}
+	if err := new(processorWatch).sample(); err != nil {
+		t.Error(err)
+	}
+}
