@@ -71,7 +71,28 @@ func printAccount(w io.Writer, dir string) (err error) {
 		table(w)
 		fmt.Fprintln(w)
 	}
+	a.scatter(w)
 	return nil
+}
+
+// scatter prints how many of each death's agents its busiest successor took.
+func (a account) scatter(w io.Writer) {
+	taken := map[int64]map[string]int{}
+	for _, f := range a.failovers {
+		if taken[f.Died.Unix()] == nil {
+			taken[f.Died.Unix()] = map[string]int{}
+		}
+		taken[f.Died.Unix()][f.To]++
+	}
+	var shares []string
+	for _, died := range slices.Sorted(maps.Keys(taken)) {
+		most, all := 0, 0
+		for _, count := range taken[died] {
+			most, all = max(most, count), all+count
+		}
+		shares = append(shares, fmt.Sprintf("%d of %d", most, all))
+	}
+	fmt.Fprintf(w, "The deaths' busiest successors took %s.\n", strings.Join(shares, ", "))
 }
 
 // readLines reads lines of JSON, of which a kill may have cut the last short.

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -29,5 +31,20 @@ func TestAnAimedBurstBeginsShortlyBeforeTheDeath(t *testing.T) {
 	b.aim(death)
 	if b.due(death.Add(-mostAim)) || !b.due(death.Add(-leastAim)) || b.due(death) {
 		t.Errorf("%d bursts were asked for, the last %v before the death", b.count, death.Sub(b.began))
+	}
+}
+
+func TestASilentAgentHidesNoOthersRateAndKeepsItsEarlierOne(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no reply", http.StatusBadGateway) }))
+	defer server.Close()
+	agent := func(pace Pace) *Agent {
+		return &Agent{Member: Member{Pace: pace, Load: workloads.Load{SleepMs: 100}}, url: server.URL, web: server.Client()}
+	}
+	deaths := &trial{Bench: new(Bench), agents: []*Agent{agent(Typical), agent(Typical), agent(Ticking)}}
+	deaths.rates.Store(deaths.agents[0], 400.0)
+	victims := make([]victim, 3)
+	failures := deaths.takeRates(t.Context(), victims, time.Now().Add(prelude), true)
+	if failures[0] != nil || victims[0].rate != 400 || failures[1] == nil || failures[2] != nil || victims[2].rate != 10 {
+		t.Errorf("the rates are %v, with the errors %v", victims, failures)
 	}
 }
