@@ -341,19 +341,20 @@ func (in *fakeInstance) NetNS() (*os.File, error) { return nil, errors.ErrUnsupp
 
 func (in *fakeInstance) Rehearsal() bool { return false }
 
-func (in *fakeInstance) Round(ctx context.Context, _ bool, _ ship.Beside) error {
+func (in *fakeInstance) Round(ctx context.Context, _ bool, _ ship.Beside) (uint64, error) {
+	in.departing.Store(false)
 	in.rounds.Add(1)
 	for in.host.stalledRounds.Load() {
 		if err := timers.Sleep(ctx, 10*time.Millisecond); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
-func (in *fakeInstance) Depart(context.Context) error {
+func (in *fakeInstance) Depart(context.Context) (uint64, error) {
 	in.departing.Store(true)
-	return nil
+	return 0, nil
 }
 
 // Carry holds its caller to the real one's rule.

@@ -105,9 +105,9 @@ func (in *hollow) NetNS() (*os.File, error) { return nil, errors.ErrUnsupported 
 
 func (in *hollow) Rehearsal() bool { return false }
 
-func (in *hollow) Round(context.Context, bool, ship.Beside) error { return nil }
+func (in *hollow) Round(context.Context, bool, ship.Beside) (uint64, error) { return 0, nil }
 
-func (in *hollow) Depart(context.Context) error { return nil }
+func (in *hollow) Depart(context.Context) (uint64, error) { return 0, nil }
 
 func (in *hollow) Fence(context.Context) error { return nil }
 

@@ -23,16 +23,20 @@ func (t *task) onSaver(sv *saver) bool {
 	finish := func(o save.Outcome) { t.finish(life.Result{Head: o.Head, Err: o.Err}) }
 	switch t.Kind {
 	case life.Round:
+		if sv.departed {
+			sv.departed = false
+			sv.tell((*save.Machine).Return)
+		}
 		t.submit(sv, &save.Job{Purpose: save.Round}, finish)
-	case life.Cut:
+	case life.Depart:
 		t.submit(sv, &save.Job{Purpose: save.Flush}, func(o save.Outcome) {
-			if o.Err != nil {
+			if o.Err != nil || !t.canceled {
+				sv.departed = o.Err == nil
 				finish(o)
-			} else if !t.canceled {
-				sv.departed = true
-				t.hold(sv)
 			}
 		})
+	case life.Cut:
+		t.hold(sv)
 	case life.Fence:
 		t.depart(sv, func() { t.onModel(sv.in) })
 	case life.Commit:

@@ -179,7 +179,7 @@ func TestDrainedWorkersThatAreSwitchedOffDelayNoFailover(t *testing.T) {
 }
 
 func TestAMoveThatFailsBeforeTheHandoverLosesNothing(t *testing.T) {
-	for _, kind := range []life.StepKind{life.Warm, life.Round, life.Cut, life.Send, life.Rebuild, life.Fence} {
+	for _, kind := range []life.StepKind{life.Warm, life.Round, life.Depart, life.Cut, life.Send, life.Rebuild, life.Fence} {
 		s := cluster(1, 2, 0)
 		s.Create("a", "w1")
 		s.Run(time.Second)

@@ -138,6 +138,8 @@ func (t *task) begin() {
 		t.callPeer()
 	case life.Round:
 		t.later(localTime+t.sim.RoundTime, t.onInstance)
+	case life.Depart:
+		t.later(0, t.onInstance)
 	case life.Cut:
 		if t.Limit > 0 && t.Limit < t.sim.CutTime {
 			t.later(t.Limit+t.Limit/100, func() { t.fail(context.Canceled) })
@@ -245,6 +247,8 @@ func (t *task) onModel(in *instance) {
 		})
 	case life.Round:
 		t.store.swap(t.ID, in.commit(s.newManifest()), t.swapped)
+	case life.Depart:
+		t.fail(nil)
 	case life.Cut:
 		t.cut(in)
 	case life.Fence:

@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/chans"
@@ -128,29 +129,38 @@ func (in *Instance) flush(ctx context.Context) error {
 	return in.submit(ctx, &save.Job{Purpose: save.Flush}).await(ctx)
 }
 
-// Round commits a checkpoint for a handover, outside the byte budget. The actor's other cuts go on.
-// After one that is slowed, the actor stays slow until Thaw.
-func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) error {
+// Round commits a checkpoint for a handover, outside the byte budget, and returns about how many bytes that has stored. The actor's other cuts go on,
+// also after a Depart. After a round that is slowed, the actor stays slow until Thaw.
+func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) (uint64, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	if in.departure != nil {
+		in.tell((*save.Machine).Return)
+		in.departure = nil
+	}
 	if slowed && in.unslow == nil {
 		in.unslow = in.tree.Slow()
 	}
-	err := in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside}}).await(ctx)
+	var carried atomic.Uint64
+	err := in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside, carried: &carried}}).await(ctx)
 	if beside != nil && errors.Is(err, errNoCopyRoom) {
-		return nil // The last cut then has it all, and the target tries that.
+		return 0, nil // The last cut then has it all, and the target tries that.
 	}
-	return err
+	return carried.Load(), err
 }
 
-// Depart returns once [Instance.Cut] can begin at once. The actor's other cuts go on until then, and from then on none is taken until Thaw.
-func (in *Instance) Depart(ctx context.Context) error {
+// Depart returns once [Instance.Cut] can begin at once, with about how many bytes that would store.
+// The actor's other cuts go on until then, and from then on none is taken until Round or Thaw.
+func (in *Instance) Depart(ctx context.Context) (uint64, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
 	in.departure = &departure{}
-	return in.flush(ctx)
+	if err := in.flush(ctx); err != nil {
+		return 0, err
+	}
+	return in.unstored(ctx), nil
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would make of that, as soon as

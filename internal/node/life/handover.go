@@ -117,16 +117,19 @@ func (h *handover) warm(then func()) {
 	}
 }
 
-// round also proves that the store works before the actor stops.
+// round also proves that the store works before the actor stops. A suspension needs no second one: nobody waits for its actor to run.
 func (h *handover) round() {
 	began := h.node.now
-	h.try(Step{Kind: Round, Slowed: h.rounds.slowed > 0}, func(Result) {
+	h.try(Step{Kind: Round, Slowed: h.rounds.slowed}, func(carried Result) {
 		h.warm(func() {
-			if h.rounds.next(h.node.now, h.node.now-began, h.moves) == stop {
-				h.cut()
-			} else {
-				h.round()
-			}
+			took := h.node.now - began
+			h.try(Step{Kind: Depart}, func(left Result) {
+				if h.moves && h.rounds.next(h.node.now, round{took, carried.Bytes, left.Bytes}) != stop {
+					h.round()
+				} else {
+					h.cut()
+				}
+			})
 		})
 	})
 }

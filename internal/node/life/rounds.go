@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	// The actor stops after a round that is quick, or hardly quicker than the last.
-	maxRounds, quickRound = 6, 200 * time.Millisecond
+	// The actor stops once a round was quick, and its last cut is expected to be.
+	quickRound = 200 * time.Millisecond
 	// No round at full speed begins after roundsFor.
 	roundsFor = 20 * time.Second
-	// A last cut takes about as long as the round before. If that of a move is over
-	// longBlackout, more follow with the actor slowed, for as long as they are that long and shrink.
-	longBlackout = 1200 * time.Millisecond
+	// A round of under smallRound bytes mostly waits for answers, so fewer bytes would not shorten it.
+	// An actor that has changed so little is slowed only if its last cut is expected to take over longBlackout.
+	smallRound, longBlackout = 8 << 20, 1200 * time.Millisecond
 )
 
 // A sequel is what follows a round.
@@ -24,27 +24,42 @@ const (
 	stop
 )
 
-// rounds decides when a handover stops its actor, and does no I/O. A round saves the running
-// actor and warms the target, and so carries what changed during the round before.
-type rounds struct {
-	began          time.Duration
-	last, shortest time.Duration
-	count          int
-	// slowed counts the rounds since the actor was, with the one under way.
-	slowed int
+// A round saves the running actor and warms the target.
+type round struct {
+	took time.Duration
+	// carried is about how many bytes it has stored, and left how many the actor has changed meanwhile.
+	carried, left uint64
 }
 
-// next takes the time that a round took.
-func (r *rounds) next(now, took time.Duration, moves bool) sequel {
-	shrinks := r.count == 0 || took <= r.last*3/4
-	r.count, r.last, r.shortest = r.count+1, took, min(cmp.Or(r.shortest, took), took)
+// expected returns how long a last cut would take after the round.
+func (r round) expected() time.Duration {
+	return time.Duration(float64(r.took) * float64(max(r.left, smallRound)) / float64(max(r.carried, smallRound)))
+}
+
+// shrinks reports whether the next round would have much less to carry.
+func (r round) shrinks() bool { return r.left < r.carried/4*3 }
+
+// rounds decides when a move stops its actor, and does no I/O. See journal/short-blackouts.md.
+type rounds struct {
+	began, shortest time.Duration
+	slowed          bool
+}
+
+// next takes the round that has just ended.
+func (r *rounds) next(now time.Duration, last round) sequel {
+	r.shortest = min(cmp.Or(r.shortest, last.took), last.took)
+	expected := last.expected()
 	switch {
-	case took < quickRound:
+	case max(last.took, expected) < quickRound:
 		return stop
-	case r.slowed == 0 && shrinks && r.count < maxRounds && now-r.began < roundsFor:
+	case r.slowed && last.shrinks():
+		return againSlowed
+	case r.slowed:
+		return stop
+	case last.shrinks() && now-r.began < roundsFor:
 		return again
-	case moves && took > longBlackout && (r.slowed < 2 || shrinks): // The first carries what was changed at full speed.
-		r.slowed++
+	case last.left > smallRound || expected > longBlackout:
+		r.slowed = true
 		return againSlowed
 	}
 	return stop

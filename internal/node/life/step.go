@@ -41,9 +41,11 @@ const (
 	Hear StepKind = "hear"
 	// Open readies it to commit to Head, and begins its routine checkpoints.
 	Open StepKind = "open"
-	// Round saves it while it runs. After one that is Slowed it stays slow.
+	// Round saves it while it runs, and returns the Bytes that it has carried. After one that is Slowed it stays slow.
 	Round StepKind = "round"
-	// Cut stops it, uploads all that it has done, and returns the generation that this would be.
+	// Depart waits until a Cut can begin at once, and returns the Bytes that this would carry. No other cut is taken until a Round or a Thaw.
+	Depart StepKind = "depart"
+	// Cut follows a Depart. It stops the instance, uploads all that it has done, and returns the generation that this would be.
 	Cut StepKind = "cut"
 	// Fence keeps it from running even if the worker dies, and fails if it has run since a Cut, or if the store has lost any of that.
 	Fence StepKind = "fence"
@@ -110,6 +112,8 @@ type Result struct {
 	Tag string
 	// Provisional is zero unless a Read has found one, or an Upload has stored it.
 	Provisional heads.Provisional
+	// Bytes is an estimate of what a cut stores.
+	Bytes uint64
 	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
 	// same kernel holds something that it needs. It is never so for a plan that is Final.
 	Rehearsal bool

@@ -84,8 +84,8 @@ type Steps interface {
 	ThawUnheard(ctx context.Context, head heads.Head, from heads.Kept, waits func()) error
 	Hear(head heads.Head, connect func()) error
 	Open(ctx context.Context, head heads.Head) error
-	Round(ctx context.Context, slowed bool, beside ship.Beside) error
-	Depart(ctx context.Context) error
+	Round(ctx context.Context, slowed bool, beside ship.Beside) (carried uint64, _ error)
+	Depart(ctx context.Context) (left uint64, _ error)
 	Cut(ctx context.Context, quiet func(), beside ship.Beside) (heads.Kept, error)
 	Fence(ctx context.Context) error
 	Commit(ctx context.Context, to heads.Owner, accepts bool) (heads.Head, error)
