@@ -149,8 +149,10 @@ type actor struct {
 	needs string
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
-	// crawls, unsaved and late are as in its last [Instance].
-	crawls, unsaved, late bool
+	// crawls and unsaved are as in its last [Instance].
+	crawls, unsaved bool
+	// fragile says that its cuts are late, or that its instance is too new to know its pace. A change of follower would then cost most.
+	fragile bool
 	// settlesUntil is when it may next be moved for its worker's sake.
 	settlesUntil time.Duration
 	// stuck is set while its worker says so, and finished once that commit has been made for it.

@@ -202,6 +202,7 @@ type search struct {
 // These are the faults that a worker can have as an actor's follower. Each outweighs all after it.
 const (
 	lowRank = iota
+	passedOver
 	unfit
 	beyondBound
 	hotSiblings
@@ -214,6 +215,7 @@ const (
 
 var objections = [faultKinds]string{
 	lowRank:     "its zone, processor or version suits less",
+	passedOver:  "it has been slow to restore or save actors",
 	unfit:       "the actor does not fit there",
 	beyondBound: "it follows too many of that worker's actors",
 	hotSiblings: "it follows another hot actor of that worker",
@@ -243,7 +245,7 @@ func (s *search) follower(was *hand) *hand {
 	if has[lowRank] > 0 {
 		budget = mostVisits
 	}
-	mayLeave := s.present != was || !a.works() || !s.changing && !a.late && a.command == nil
+	mayLeave := s.present != was || !a.works() || !s.changing && !a.fragile && a.command == nil
 	if has != (faults{}) && (mayLeave || has[lowRank] > 0) && (s.visits < budget || a.hot) {
 		best := s.best(s.hands)
 		if offers := s.faults(best); offers.compare(&has) < 0 {
@@ -323,6 +325,7 @@ func (s *search) faults(h *hand) (f faults) {
 	a, n, present := s.actor, h.node, h == s.present
 	rivals := h.siblings.rivalsOf(a)
 	f[lowRank] = max(0, s.topRank-s.followed.rank(&h.candidate))
+	f[passedOver] = flag(h.slow)
 	f[unfit] = flag(n.clashes(s.slots) > 0 || a.works() && !h.fits(a, present) || !present && n.silentAt != 0)
 	f[beyondBound] = max(0, rivals.actors+1-s.bound)
 	f[farZone] = flag(s.followed.far(&h.candidate))

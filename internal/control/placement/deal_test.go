@@ -164,7 +164,7 @@ func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
 	}
 	f.round(time.Second)
 	f.nodes["w1"].slowUntil = f.now + doubt
-	if ids := f.round(time.Second)["w1"].IDs; len(ids) > 0 {
+	if ids := f.lasting()["w1"].IDs; len(ids) > 0 {
 		t.Errorf("it follows %d actors", len(ids))
 	}
 	if f.round(doubt); len(f.lasting()["w1"].IDs) < 5 {
@@ -216,7 +216,7 @@ func TestAnOwnerChangesOneWorkingFollowerAtATimeAndNoneWhileItsCutsAreLate(t *te
 	var all []*actor
 	for range 4 {
 		a := f.runOn("w0")
-		all, a.hot, a.late, a.Follower = append(all, a), true, true, "w1"
+		all, a.hot, a.fragile, a.Follower = append(all, a), true, true, "w1"
 		f.failovers.noteCutHolder(a, "w1")
 	}
 	for step, want := range []int{4, 3, 2, 1, 1} {
@@ -224,7 +224,7 @@ func TestAnOwnerChangesOneWorkingFollowerAtATimeAndNoneWhileItsCutsAreLate(t *te
 			t.Fatalf("at step %d, one worker follows %d", step, got)
 		}
 		for _, a := range all {
-			a.late = false
+			a.fragile = false
 			f.failovers.noteCutHolder(a, a.Follower)
 		}
 	}
@@ -236,8 +236,34 @@ func TestANewInstanceIsAsBusyAsTheLastUntilItKnows(t *testing.T) {
 	a.busy = true
 	for i, hot := range []*bool{nil, new(false)} {
 		f.report(f.nodes["w1"].current, &Report{Version: uint64(2 + i), Instances: []Instance{{ID: a.ID, Epoch: 2, Hot: hot}}}, false)
-		if a.busy != (hot == nil) {
-			t.Errorf("after report %d, it is busy: %v", i, a.busy)
+		if a.busy != (hot == nil) || a.fragile != (hot == nil) {
+			t.Errorf("after report %d, it is busy: %v, and keeps its follower: %v", i, a.busy, a.fragile)
+		}
+	}
+}
+
+func TestAnActorWhoseCutsAreLateKeepsAFollowerThatHasOnlyLostARace(t *testing.T) {
+	f := newFollowFleet(6, Config{})
+	a := f.runOn("w0")
+	a.hot, a.fragile, a.Follower = true, true, "w1"
+	f.nodes["w1"].slowUntil = f.now + doubt
+	if got := f.lasting()["w0"].Followers[a.ID]; got != "w1" {
+		t.Errorf("its cuts go to %s", got)
+	}
+	if a.fragile = false; f.lasting()["w0"].Followers[a.ID] == "w1" {
+		t.Error("it stays once its cuts are young")
+	}
+}
+
+func TestAFollowerIsToldOfItsBusiestActorsFirst(t *testing.T) {
+	f := newFollowFleet(2, Config{})
+	for i := range 30 {
+		a := f.runOn("w0")
+		a.hot, a.busy = i%3 == 0, i%3 != 2
+	}
+	for i, id := range f.lasting()["w1"].IDs {
+		if a := f.actors[id]; a.hot != (i < 10) || a.busy != (i < 20) {
+			t.Fatalf("number %d is hot: %v, and busy: %v", i, a.hot, a.busy)
 		}
 	}
 }

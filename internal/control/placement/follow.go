@@ -34,7 +34,7 @@ type candidate struct {
 	address, processor, zone string
 	// version is 0 until this leader has heard the worker.
 	version version.Version
-	// slow says that placement passes it over for now, so it would not get the actors that it follows.
+	// slow says that placement passes it over for now, so it would not get the actors that it follows. It still keeps their cuts.
 	slow bool
 }
 
@@ -115,7 +115,7 @@ func (f *followed) rank(w *candidate) int {
 	if w.processor == f.on.processor {
 		rank += sameProcessor
 	}
-	if !w.slow && !slices.Contains(f.slow, w.node) {
+	if (!w.slow || w.node == f.named) && !slices.Contains(f.slow, w.node) {
 		rank += keepsUp
 	}
 	if w.like(&f.on) {
@@ -270,7 +270,7 @@ func (fo *failovers) followers(work *pacer) Followers {
 	}
 	changed := fo.replaceSlow(work.running(all))
 	f.Changes = fo.deal(all, f.workers, near, changed, work)
-	for a := range work.running(all) {
+	for a := range work.running(busiestFirst(all, work)) {
 		entry := fo.followed(a, a.at.node)
 		entry.near, entry.urgent, entry.mirrored = near, changed[a], a.hot || a.disk > manyFiles
 		if n := entry.named; a.hot && able[n] {
@@ -287,9 +287,19 @@ func (fo *failovers) followers(work *pacer) Followers {
 	return f
 }
 
+// busiestFirst returns the hot actors, then the other busy ones, and then the rest.
+func busiestFirst(all []*actor, work *pacer) []*actor {
+	var byPace [3][]*actor
+	for a := range work.running(all) {
+		pace := flag(a.works()) + flag(a.hot)
+		byPace[pace] = append(byPace[pace], a)
+	}
+	return slices.Concat(byPace[2], byPace[1], byPace[0])
+}
+
 // A FollowList is what one worker is told.
 type FollowList struct {
-	// IDs are the actors that it follows. It may keep the files of those in Mirrored decoded, and so needs their keys.
+	// IDs are the actors that it follows, the busiest first. It may keep the files of those in Mirrored decoded, and so needs their keys.
 	IDs, Mirrored []string
 	// Followers has the address of the follower of each of its own actors, unless that is of another version.
 	Followers map[string]string

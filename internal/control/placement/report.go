@@ -195,7 +195,7 @@ func (s *Scheduler) sight(t *tenure, a *actor, in *Instance, stuck []Stuck) bool
 		a.head = nil
 		s.touch(a)
 	}
-	a.epoch, a.memory, a.cold, a.disk, a.late = in.Epoch, in.Memory, in.Cold, in.Disk, in.Late
+	a.epoch, a.memory, a.cold, a.disk, a.fragile = in.Epoch, in.Memory, in.Cold, in.Disk, in.Late || in.Hot == nil
 	a.busy = in.Busy || a.busy && in.Hot == nil // A new instance has yet to learn its pace.
 	s.locate(a, t)
 	a.starved, a.crawls, a.unsaved, a.needs = in.Starved, in.Crawls, in.Unsaved, in.Needs

@@ -1,11 +1,13 @@
 package worker
 
-import "github.com/stet-run/stet/internal/node/actor"
+import (
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/snapshot/heads"
+)
 
 const (
 	// An actor is busy, or hot, from when it changes so many bytes a second until it changes three quarters of that.
-	// A hot one changes twice the most that a typical one does.
-	busyRate, hotRate = 1 << 20, 10 << 20
+	busyRate, hotRate = 1 << 20, heads.HotRate
 	// Those rates, and the load on a worker's processors, are averages over about so many seconds.
 	// So an actor that works in bursts stays hot between them.
 	paceSamples = 30

@@ -2,9 +2,14 @@ package heads
 
 import "time"
 
+// HotRate is the bytes a second that a hot actor changes: twice the most that a typical one does.
+const HotRate = 10 << 20
+
 const (
-	// Below idleChurn an actor does little but tick. Above hotChurn it changes much more than a typical one.
-	idleChurn, hotChurn = 256 << 10, 32 << 20
+	// Below idleChurn an actor does little but tick.
+	idleChurn = 256 << 10
+	// A generation counts as at least so long, as a quick succession of small ones makes no actor hot.
+	shortestGeneration = 3 * time.Second
 	// idleAge is the time without a commit after which an actor is idle, whatever it did before. The wait for its failover is part of that.
 	// One that was hot has hotAge, as its commits may be many minutes apart.
 	idleAge, hotAge = 2 * time.Minute, 20 * time.Minute
@@ -23,11 +28,23 @@ func (h Head) Idle(now time.Time) bool {
 }
 
 // Hot reports whether the actor has changed very much of late.
-func (h Head) Hot(now time.Time) bool { return h.Churn > hotChurn && !h.unchanged(now) }
+func (h Head) Hot(now time.Time) bool { return h.wasHot() && !h.unchanged(now) }
+
+// wasHot takes the least time between the last few generations, since the history may lack some.
+func (h Head) wasHot() bool {
+	length, last := hotAge, h.Kept[max(0, len(h.Kept)-4):]
+	for i := 1; i < len(last); i++ {
+		length = min(length, last[i].CutAt.Sub(last[i-1].CutAt))
+	}
+	if len(last) < 2 {
+		length = 0
+	}
+	return float64(h.Churn) > HotRate*max(length, shortestGeneration).Seconds()
+}
 
 func (h Head) unchanged(now time.Time) bool {
 	age := idleAge
-	if h.Churn > hotChurn {
+	if h.wasHot() {
 		age = hotAge
 	}
 	return len(h.Kept) > 0 && h.Spec.Interval >= 0 && now.Sub(h.Latest().agreed()) > h.Spec.Interval+age
