@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -220,6 +221,9 @@ func (w *Writer) Swap(ctx context.Context, u *Upload, opts CommitOptions) func()
 			return heads.ErrDone
 		}
 		was := *h
+		if opts.Aside { // Push drops the sequence of the newest generation, by which a follower's cut follows that.
+			was.Kept = slices.Clone(h.Kept)
+		}
 		h.Push(mine)
 		if u.Repeats() { // A restore of it is still one after that failover or rollback.
 			h.Abandoned, h.RollbackID = was.Abandoned, was.RollbackID

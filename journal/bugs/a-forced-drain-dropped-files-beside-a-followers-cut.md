@@ -6,6 +6,6 @@
 
 **Fix.** The owner commits the cut from its spool, and then sets the files aside.
 
-**Cost.** Both share the 8 s that a forced end has. If the cut takes longer, the follower commits it and the files are lost, as before. If the worker has restarted since the actor's last cut, that cut is lost instead. [Both are open](a-forced-drain-keeps-only-the-cut-or-the-files.md).
+**Cost.** Both share the 8 s that a forced end has. A slower cut still cost the files, and a restart of the worker cost the cut. [Both were fixed later](a-forced-drain-keeps-only-the-cut-or-the-files.md).
 
 **Test.** `TestAForcedDrainKeepsAnActorsFilesBesideItsFollowersCut`.

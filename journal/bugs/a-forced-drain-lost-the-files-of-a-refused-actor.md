@@ -18,7 +18,7 @@ An actor that was never saved has no generation to go back to, and a head cannot
 
 **Cost.** Such an actor stands for up to 8 s more, or 2 s if the store is silent.
 
-**Left.** Nothing is kept if the files take longer than that, if a follower has a cut that the store lacks, which is worth more, or if the host dies.
+**Left.** Nothing is kept if the files take longer than that, or if the host dies. Files beside a follower's cut [came later](a-forced-drain-keeps-only-the-cut-or-the-files.md).
 
 **Test.** `TestAForcedDrainKeepsTheFilesOfAnActorThatCannotBeSaved`. Its first version wrote the file in the command that had waited for the refusal. A cut then held that command, which wrote the file again after the restore, and that looked like a mixture of two instants.
 

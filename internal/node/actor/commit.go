@@ -40,7 +40,7 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 		store = func(ctx context.Context) (*snapshot.Upload, error) { return writer.Upload(ctx, content) }
 	} else {
 		hasty := s.Job != nil && s.Job.Purpose > save.Routine
-		ctx = in.client().Committing(ctx, func() bool { return hasty || in.submitted.Load() > 0 })
+		ctx = in.client().Committing(in.storing, func() bool { return hasty || in.submitted.Load() > 0 })
 		store = writer.TakeSpooled(snapshot.Taking{Name: s.Label, Beside: beside, Fed: from.target == nil, Hasty: hasty, MakeRoom: makeRoom})
 	}
 	in.uploadBegan = time.Now()

@@ -38,6 +38,9 @@ type saver struct {
 	// Once capturing has ended, no checkpoint goes on trying to capture the actor.
 	capturing   context.Context
 	endCaptures context.CancelFunc
+	// Once storing has ended, the upload of a provisional cut is given up.
+	storing    context.Context
+	endStoring context.CancelFunc
 	// asked is signalled by each request for a checkpoint.
 	asked chan struct{}
 	// mayLoad is closed when it is the volume's turn to load.

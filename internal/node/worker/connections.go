@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
@@ -22,7 +23,7 @@ type cutter interface {
 	Relay(sockets.Relay)
 	Strand(netip.AddrPort)
 	AwaitReceipts(context.Context)
-	SetFilesAside(context.Context) error
+	SetFilesAside(ctx context.Context, patience time.Duration) error
 	MeterRelay(func() (sent, received uint64))
 }
 

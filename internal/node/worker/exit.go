@@ -56,7 +56,7 @@ func (l *lives) setFilesAside(r *running) {
 	brief, cancelBrief := context.WithTimeout(ctx, asideTime/4)
 	defer cancelBrief()
 	if in, ok := r.Instance.(cutter); ok && l.storeAnswers(brief, r.ID()) {
-		if err := in.SetFilesAside(ctx); err != nil {
+		if err := in.SetFilesAside(ctx, asideTime/2); err != nil {
 			slog.Warn("the last files of an actor that is ended unsaved may be lost", "actor", r.ID(), "error", err)
 		}
 	}

@@ -8,7 +8,7 @@ func (h Head) NeverSaved() bool {
 }
 
 // SetAside follows the Push onto was of a generation that has only the files of an instance which is being ended unsaved.
-// It keeps those as a rollback does, makes the newest generation of was the newest again, and gives the head up with that loss.
+// It keeps those as a rollback does, makes the newest generation of was the newest again, and gives the head up with that loss. A follower may still commit its cut.
 // An actor that was never saved has nothing to go back to, and starts again on the files.
 func (h *Head) SetAside(was Head) {
 	files, again := h.Latest(), was.Latest()

@@ -1,5 +1,3 @@
-//go:build known
-
 package e2e
 
 import (
@@ -56,13 +54,15 @@ func forceOff(t *testing.T, c *localtest.Cluster, left func()) {
 }
 
 // The cut has at least 20 MiB, which take 17 s at 10 Mbit/s.
-func TestKnownAForcedDrainDropsFilesBehindASlowCut(t *testing.T) {
+func TestAForcedDrainKeepsFilesBesideASlowCut(t *testing.T) {
+	t.Parallel()
 	c := refusedBesideItsFollowersCut(t)
 	faultStores(c, "slow")
 	forceOff(t, c, func() { faultStores(c, "heal") })
 }
 
-func TestKnownAForcedDrainAfterARestartVoidsTheFollowersCut(t *testing.T) {
+func TestAForcedDrainAfterARestartKeepsTheFollowersCut(t *testing.T) {
+	t.Parallel()
 	c := refusedBesideItsFollowersCut(t)
 	c.Run("fault", "restart", "worker-1")
 	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-e", "note"); return err })
