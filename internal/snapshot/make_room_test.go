@@ -144,8 +144,11 @@ func TestAnEarlierInstancesDeadBytesGiveWay(t *testing.T) {
 	for name, leave := range map[string]func(*heads.Head){
 		"move":     func(*heads.Head) {},
 		"failover": func(h *heads.Head) { h.Abandoned = true },
-		"rollback": func(h *heads.Head) { h.Push(heads.Kept{CutAt: h.Latest().CutAt, Manifest: h.Latest().Manifest}); h.RollbackID = 7 },
-		"restart":  func(h *heads.Head) { h.Kept[len(h.Kept)-1].Afresh, h.RollbackID = true, 7 },
+		"rollback": func(h *heads.Head) {
+			h.Push(heads.Kept{CutAt: h.Latest().CutAt, Manifest: h.Latest().Manifest})
+			h.RollbackID = 7
+		},
+		"restart": func(h *heads.Head) { h.Kept[len(h.Kept)-1].Afresh, h.RollbackID = true, 7 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

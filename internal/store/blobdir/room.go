@@ -76,7 +76,9 @@ func (s *Dir) SpareRoom() int64 {
 	return max(0, spareRoom(used, free))
 }
 
-func spareRoom(used, free int64) int64 { return free - int64((1-ScarceFrom)*float64(max(0, used+free))) }
+func spareRoom(used, free int64) int64 {
+	return free - int64((1-ScarceFrom)*float64(max(0, used+free)))
+}
 
 func (s *Dir) fits(size int64, why Purpose) error {
 	used, free, err := s.Room()

@@ -44,19 +44,19 @@ func (v *View) Arbiter(group int) roster.NodeID {
 // Spare implements replicator.Store. A node that leaves is waited for, so its copies are never spare.
 func (v *View) Spare(group int) bool {
 	r := v.roster.Load()
-	silent := func(m roster.Member) bool { return m.Away && !m.Leaving }
-	if !slices.ContainsFunc(r.Members, silent) {
+	if mine := v.local.Host.Report(group); slices.Contains(mine.Seats.Voters, mine.Replica) {
 		return false
 	}
 	arbiter, _ := r.OverflowOf(group)
 	replaces, sound := false, 0
 	for _, replica := range v.Seats(group).Voters {
 		switch m, known := r.ByID(roster.NodeOf(replica)); {
+		case !known:
 		case m.ID == v.local.Self.ID:
 			return false
-		case silent(m):
-			replaces = true
-		case known && m.ID != arbiter && v.local.Mesh.Alive(m.ID) && !v.Stuck(m.ID) && !v.FillOf(m.ID).Full:
+		case m.Away || !v.local.Mesh.Alive(m.ID): // A seat can come before the news that its reason is away.
+			replaces = replaces || !m.Leaving
+		case m.ID != arbiter && !v.Stuck(m.ID) && !v.FillOf(m.ID).Full:
 			sound++
 		}
 	}
