@@ -30,5 +30,5 @@ That runs nothing of the actor's, so it needs no deadline, and the actor's progr
 
 ## Limits
 
-A change whose own process is killed, by a user or for want of memory, is not finished. Its caller is told, and the next restart removes its drafts.
+A copy or an upload whose own process is killed [is finished at once](bugs/killed-copy-stays-unfinished.md). A rename to another mount is not: its caller is told, and the next restart removes its drafts.
 The stages of a copy by the command line of release 7 stay if a restart interrupts it.

@@ -114,7 +114,7 @@ func operand(name string) string { return shellescape.Quote("./" + name) }
 
 // A delivery brings a tree into an actor. What goes into a directory that exists is unpacked into a stage inside
 // that, and renamed once all has arrived. So a copy that breaks off changes nothing, nor does any change a directory's mode.
-// Once it renames, no hangup stops it, and after a restart the worker renames the rest.
+// Once it renames, no hangup stops it. The worker renames the rest after a restart or a kill, and before a later command if its caller has gone.
 type delivery struct {
 	stage string
 	owner archive.Owner
@@ -157,22 +157,32 @@ func planDelivery(entries []archive.Entry, letters []byte) (*delivery, error) {
 // scripts returns the directory for the two scripts, which is also the record of the copy. It lies beside a stage, as other places may be read-only.
 func (d *delivery) scripts() string { return path.Dir(d.entries[0].Name) + "-scripts" }
 
+// restFunction moves what is left in a stage, after an mv or its shell has been killed. The worker may be moving the same files.
+const restFunction = `rest() {
+	for f in "$1"/* "$1"/.[!.]* "$1"/..?*; do
+		if [ -e "$f" ] || [ -L "$f" ]; then mv -f "$f" "$2" || { [ ! -e "$f" ] && [ ! -L "$f" ]; } || return; fi
+	done
+}
+`
+
 // write asks mayCommit before the script that renames.
 func (d *delivery) write(w io.Writer, mayCommit func() error) error {
 	const namesInACall = 100
 	stages, undo, commit := new(strings.Builder), new(strings.Builder), new(strings.Builder)
 	begun := operand(path.Join(d.scripts(), names.CopyBegun))
-	fmt.Fprintln(undo, "rm -f", begun)
-	fmt.Fprintln(commit, "trap '' HUP INT TERM PIPE; : >"+begun, "|| exit")
+	fmt.Fprintln(undo, restFunction+"trap '' HUP INT TERM PIPE; [ -e", begun, "] || rest() { :; }")
+	fmt.Fprintln(commit, restFunction+"trap '' HUP INT TERM PIPE; : >"+begun, "|| exit")
 	for _, dir := range slices.Sorted(maps.Keys(d.moves)) {
 		fmt.Fprint(stages, "./", path.Join(dir, d.stage), "\x00")
-		fmt.Fprintln(undo, "rm -rf", operand(path.Join(dir, d.stage)))
+		stage := operand(path.Join(dir, d.stage))
+		rest := fmt.Sprint("rest ", stage, " ", operand(dir+"/"))
+		fmt.Fprintln(undo, rest+"; rm -rf", stage)
 		for names := range slices.Chunk(d.moves[dir], namesInACall) {
 			commit.WriteString("mv -f")
 			for _, name := range names {
 				commit.WriteString(" " + operand(name))
 			}
-			fmt.Fprintln(commit, "", operand(dir+"/"), "|| exit")
+			fmt.Fprintln(commit, "", operand(dir+"/"), "2>/dev/null ||", rest, "|| exit")
 		}
 	}
 	p := archive.NewPacker(w)

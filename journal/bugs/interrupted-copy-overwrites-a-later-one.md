@@ -6,11 +6,23 @@
 
 **Fix.** An interrupt calls a copy off only until the script that renames is sent. From then on `cp` says so, waits, and reports the copy's own result. So when it has ended, the copy has changed nothing or is over.
 
-**Left open.** A `cp` that is killed, interrupted twice or cut off cannot wait. To have the worker hold back later commands was weighed and not built: a stalled `mv` of the actor's would block them all,
-a reader that is only reconnecting looks like one that has gone, and a start that waits can outlast its own caller, which is this bug again. `killed-copy-overwrites-a-later-one.sh` shows it.
-
 **Cost.** A late interrupt waits for the renames and the checkpoint.
 
 **Test.** `TestAnInterruptedCopyDoesNotEndBeforeItsRenames`.
 
 A second tester found that a hangup still ended a copy into an actor at once. It now counts as an interrupt, as it did for a copy out of one.
+
+## A caller that cannot wait
+
+A `cp` that is killed, interrupted twice or cut off leaves its renames behind. Before the worker starts another command or file call, it now makes those itself, for each copy that has begun them and has no reader. The copy's own `mv` then finds no source, which its script takes for success.
+
+| Option | Why not |
+|---|---|
+| Hold later commands back until the copy ends | A stalled `mv` of the actor's would block them all |
+| Kill the copy, and finish it | A reader that is only reconnecting looks like one that has gone, and would get an error |
+
+**Cost.** While a copy has no reader, each start waits for one more short process.
+
+**Limit.** A connection that is silently cut counts as a reader until it times out. Writes by the actor's program are ordered against no copy.
+
+**Test.** `TestACopyWhoseCallerIsKilledOverwritesNoLaterWrite`.

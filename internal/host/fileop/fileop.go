@@ -38,7 +38,7 @@ const (
 	Rename Kind = "rename"
 	// Remove removes a file, or a directory with all in it.
 	Remove Kind = "remove"
-	// These end a change that was interrupted. Their argument is its pid, after a plus sign if it ran until the restart.
+	// These end a change that was interrupted. Their argument is its pid, which may follow a sign such as [names.AfterRestart].
 	// discard is for a Write or a Rename to the path, finishMany for a WriteMany, and finishCopy for the copy with that record.
 	discard, finishMany, finishCopy Kind = "discard", "finish-many", "finish-copy"
 )

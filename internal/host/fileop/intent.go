@@ -11,6 +11,11 @@ import (
 // TagEnv returns the environment entry that a change and its [Finisher] share. No other change of the actor may have that tag.
 func TagEnv(tag string) string { return program.TagVariable + "=" + tag }
 
+// FinishesCopy reports whether a result of [Finisher] is that of a copy.
+func FinishesCopy(finisher []string) bool {
+	return len(finisher) > 1 && Kind(finisher[1]) == finishCopy
+}
+
 // Finisher returns the operation that finds the record of a command's intent, and completes or discards its change. It lacks its
 // last argument. The result is nil for a command that keeps no record.
 func Finisher(args, env []string) []string {

@@ -5,12 +5,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
 // A victim is an operation that was killed.
@@ -40,8 +43,13 @@ func (h home) killAt(call string, n int, op Op, input string) (_ victim, reached
 // finish does what a restart does for an operation that ran until then.
 func (h home) finish(v victim) {
 	h.Helper()
+	h.finishAs(names.AfterRestart, v)
+}
+
+func (h home) finishAs(when string, v victim) {
+	h.Helper()
 	args := Finisher(v.op.Args(), nil)
-	cmd := h.command(Op{Kind(args[1]), args[2], "+" + v.pid}, "")
+	cmd := h.command(Op{Kind(args[1]), args[2], when + v.pid}, "")
 	cmd.Env = append(cmd.Env, TagEnv(v.tag))
 	must(h.T, cmd.Run())
 	for _, dir := range []string{"/", "/tmp/"} {
@@ -107,6 +115,19 @@ func TestARestartSparesAFileThatHasReplacedTheOneOfAnUpload(t *testing.T) {
 	h.finish(v)
 	if got := h.sh("cat f link; ls -A"); got != "confirmed new f link" {
 		t.Errorf("it leaves %q", got)
+	}
+}
+
+func TestAKilledUploadIsFinishedForThoseWhoHaveItsFileOpen(t *testing.T) {
+	h := newHome(t)
+	h.sh("echo old and more >f")
+	open, err := os.Open(h.dir + "/f")
+	must(t, err)
+	defer open.Close()
+	v, _ := h.killAt("ftruncate", 1, Op{Write, "f", InPlace}, "new\n")
+	h.finishAs(names.AfterKill, v)
+	if got, err := io.ReadAll(open); string(got) != "new\n" || h.sh("ls -A") != "f" {
+		t.Errorf("they read %q, %v, beside %s", got, err, h.sh("ls -A"))
 	}
 }
 

@@ -292,6 +292,9 @@ func (c *Command) keep() {
 		defer time.AfterFunc(c.Due-c.set.config.Clock(), c.timeOut).Stop()
 	}
 	code, err := c.copyOutput()
+	if err == nil && code == exitKilled {
+		c.finishKilled()
+	}
 	// A process that was ended with its instance lives on in the next.
 	if err != nil || c.ctx.Err() != nil {
 		c.check(err)

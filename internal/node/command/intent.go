@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/stet-run/stet/internal/host/fileop"
+	"github.com/stet-run/stet/internal/host/fileop/names"
 )
 
-// Copies and uploads stage their files, record their intent, and only then change what the actor sees. A restart can end them at any step.
+// Copies and uploads stage their files, record their intent, and only then change what the actor sees. A restart or a kill can end them at any step.
 
 // An Intent says how to finish the change that a command makes to files.
 type Intent struct {
@@ -38,23 +41,27 @@ func (s *Set) Finishers() []Spec {
 	var ended, killed []Spec
 	for _, c := range s.List() {
 		switch _, exit := c.Status(); {
-		case c.Intent == nil || !c.Intent.WithPid || c.Pid == 0:
+		case !c.hasFinisher():
 		case exit == nil:
-			ended = append(ended, c.Intent.finisher("+"+strconv.Itoa(c.Pid)))
+			ended = append(ended, c.finisher(names.AfterRestart))
 		case *exit == exitKilled:
-			killed = append(killed, c.Intent.finisher(strconv.Itoa(c.Pid)))
+			killed = append(killed, c.finisher(""))
 		}
 	}
 	return append(ended, killed...) // One that was killed may have had the pid by which another's draft is named.
 }
 
-func (i *Intent) finisher(pid string) Spec {
+func (c *Command) hasFinisher() bool { return c.Intent != nil && c.Intent.WithPid && c.Pid != 0 }
+
+// finisher takes "", or a sign such as [names.AfterRestart].
+func (c *Command) finisher(when string) Spec {
+	i, pid := c.Intent, when+strconv.Itoa(c.Pid)
 	return Spec{ID: "finish-" + rand.Text()[:12], Args: append(slices.Clone(i.Args), pid), Env: []string{fileop.TagEnv(i.Tag)}, Dir: i.Dir, User: i.User}
 }
 
 // Finish runs one of the [Set.Finishers] to its end, however long that takes, and forgets it.
 func (s *Set) Finish(ctx context.Context, finisher Spec) error {
-	c, err := s.Start(finisher)
+	c, err := s.start(finisher)
 	if err != nil {
 		return err
 	}
@@ -66,4 +73,63 @@ func (s *Set) Finish(ctx context.Context, finisher Spec) error {
 		err = fmt.Errorf("%q: %w", finisher.Args[1:], fileop.Failure(exit))
 	}
 	return err
+}
+
+// mayBeHalfDone reports whether the command is a copy or an upload that has been given some of its data, and has not ended.
+func (c *Command) mayBeHalfDone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hasFinisher() && c.now.Exit == nil && (c.now.Input > 0 || c.now.InputInDoubt)
+}
+
+// finishKilled completes or discards the change of a command whose process has been killed.
+// It comes before anyone has the exit code, so that it cannot overwrite what the caller writes next.
+func (c *Command) finishKilled() {
+	if !c.mayBeHalfDone() {
+		return
+	}
+	finisher := c.finisher(names.AfterKill)
+	finisher.ID = "finish-" + c.Intent.Tag // The next instance or worker then waits for the same one.
+	err := c.Signal(syscall.SIGKILL)       // Its children may live.
+	if err == nil {
+		err = c.set.Finish(c.ctx, finisher)
+	}
+	if err != nil && c.ctx.Err() == nil {
+		slog.Warn("cannot finish a copy or an upload that was killed", "command", c.ID, "error", err)
+	}
+}
+
+// killHalfDone ends a command that is about to be removed, and returns once its change is whole or undone.
+func (c *Command) killHalfDone() error {
+	if !c.mayBeHalfDone() {
+		return nil
+	}
+	if err := c.awaitThaw(); err != nil {
+		return err
+	}
+	if err := c.Signal(syscall.SIGKILL); err != nil {
+		return err
+	}
+	if c.await(c.ctx, func() bool { return c.now.Exit != nil }) == nil { // Otherwise it is gone, or its instance is.
+		c.mu.Unlock()
+	}
+	return nil
+}
+
+// overtakeCopies makes the renames that are left of each copy whose caller has gone. None can then overwrite what next writes.
+func (s *Set) overtakeCopies(next Spec) {
+	for _, c := range s.List() {
+		if c.ID == next.ID || c.Serves(next.Request) || !c.mayBeHalfDone() || !fileop.FinishesCopy(c.Intent.Args) || c.isRead() {
+			continue
+		}
+		if err := s.Finish(s.ctx, c.finisher(names.Beside)); err != nil && s.ctx.Err() == nil {
+			slog.Warn("cannot finish a copy whose caller has gone", "command", c.ID, "error", err)
+		}
+	}
+}
+
+func (c *Command) isRead() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.readers > 0
 }

@@ -330,6 +330,11 @@ func (c *Command) standsFor(spec Spec) error {
 // Start starts a command, unless the set has one with that ID or request. If it had one with that request, it returns a [*RanError].
 // It returns [ErrTaken] if the ID is that of another command or, for a new request, of a background command that has ended.
 func (s *Set) Start(spec Spec) (*Command, error) {
+	s.overtakeCopies(spec)
+	return s.start(spec)
+}
+
+func (s *Set) start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	for _, c := range s.List() {
@@ -396,6 +401,9 @@ func (s *Set) List() []*Command {
 
 // Remove kills a command if it runs, and forgets it.
 func (s *Set) Remove(c *Command) error {
+	if err := c.killHalfDone(); err != nil {
+		return err
+	}
 	s.starting.Lock() // The ID is free in the set and in the engine at once.
 	defer s.starting.Unlock()
 	return s.removeLocked(c, syscall.SIGKILL)

@@ -3,6 +3,7 @@ package program
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"os"
 	"syscall"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // A change that takes several steps is staged first, and then leaves a record of its intent before it touches what the actor sees.
-// After a restart, and before the actor's program runs, an operation of this file completes it or removes what it has staged.
+// Once its process is killed, or after a restart and before the actor's program runs, an operation of this file completes it or removes what it has staged.
 // None of them runs a program of the actor or waits for one, so each ends.
 
 // TagVariable names the environment variable with a text that no other change of the actor has. Its records carry that in their
@@ -33,8 +34,10 @@ func recordBeside(path, kind string) string {
 // An interrupted is the process of a change that did not end by itself.
 type interrupted struct {
 	pid int
-	// last says that it ran until the restart. Otherwise it was killed earlier, and its files may have been changed since.
+	// last says that it ran until now, or until the restart. Otherwise it was killed earlier, and its files may have been changed since.
 	last bool
+	// alone says that no process has a file open.
+	alone bool
 }
 
 // finishAt ends a rename to path, or a write to where that leads.
@@ -47,7 +50,7 @@ func (p interrupted) finishAt(path string) error {
 		return err
 	}
 	if drafts := p.drafts(target); p.last && len(drafts) > 0 {
-		if err := finishOverwrite(target, drafts[len(drafts)-1]+whole); err != nil {
+		if err := p.finishOverwrite(target, drafts[len(drafts)-1]+whole); err != nil {
 			return err // The draft is the only whole copy.
 		}
 	}
@@ -98,24 +101,42 @@ func (p interrupted) finishMany() (err error) {
 
 // finishCopy renames the rest of a copy that had begun to rename, and removes its stages and its record.
 func (p interrupted) finishCopy(record string) (err error) {
-	_, notBegun := find(syscall.Lstat, record+"/"+names.CopyBegun)
-	for _, stage := range readRecord(record + "/" + names.CopyStages) {
-		if p.last && notBegun == nil {
-			err = cmp.Or(err, emptyStage(stage))
-		}
+	stages := readRecord(record + "/" + names.CopyStages)
+	if p.last {
+		err = renameStaged(record, stages)
+	}
+	for _, stage := range stages {
 		err = cmp.Or(err, removeEntry(atWorkingDir, stage, 0))
 	}
 	return cmp.Or(err, removeEntry(atWorkingDir, record, 0))
 }
 
+// renameStaged makes the rest of a copy's renames, if it has begun those. The copy's own processes may be making them too.
+func renameStaged(record string, stages []string) (err error) {
+	if _, notBegun := find(syscall.Lstat, record+"/"+names.CopyBegun); notBegun != nil {
+		return nil //nolint:nilerr // The copy has changed nothing, or everything.
+	}
+	for _, stage := range stages {
+		err = cmp.Or(err, emptyStage(stage))
+	}
+	return err
+}
+
 func emptyStage(stage string) error {
 	fd, err := syscall.Open(stage, syscall.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
 	if err != nil {
-		return err
+		return unlessGone(err)
 	}
 	defer syscall.Close(fd)
 	dir, _ := split(stage)
-	return eachEntry(fd, 0, func(name string) error { return syscall.Rename(stage+"/"+name, dir+name) })
+	return eachEntry(fd, 0, func(name string) error { return unlessGone(syscall.Rename(stage+"/"+name, dir+name)) })
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, syscall.ENOENT) {
+		return nil
+	}
+	return err
 }
 
 // isOwn reports whether this process's user has made a record. Another's could have it act with rights that the other lacks.

@@ -12,7 +12,7 @@ const InPlace = "user.stet-in-place= "
 
 // overwrite copies a whole new file into the one at path, for those who have that open or under another name.
 // It begins only if no download is under way, and once it has locked that file and reserved the room.
-// Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [finishOverwrite].
+// Otherwise, and after a failure, the caller renames the new file. That has a second name during the copy, for [interrupted.finishOverwrite].
 func overwrite(path, filled, attributes string) (done bool) {
 	st, err := find(syscall.Stat, filled)
 	from, to, c := -1, -1, claim{root: -1}
@@ -69,8 +69,8 @@ func isGuarded(path string) bool {
 	return noParent == nil && noFile == nil && parent.Mode&syscall.S_ISVTX != 0 && self != 0 && self != int(file.Uid) && self != int(parent.Uid)
 }
 
-// finishOverwrite completes an overwrite from its whole draft, if that had begun. No process has the file open any more.
-func finishOverwrite(path, draft string) error {
+// finishOverwrite completes an overwrite from its whole draft, if that had begun.
+func (p interrupted) finishOverwrite(path, draft string) error {
 	record, ownNames := recordBeside(path, intoRecord), uint64(2)
 	if os.Getenv(TagVariable) == "" { // The draft's second name was all the record that release 7 kept.
 		record, ownNames = path, 1
@@ -82,8 +82,8 @@ func finishOverwrite(path, draft string) error {
 	}
 	atPath, err := find(syscall.Stat, path)
 	named := err == nil && same(file, atPath)
-	// Unless the file has other names or another owner, a rename does as well. It reads nothing, and the draft may be far away.
-	if named && file.Nlink == ownNames && file.Uid == source.Uid && file.Gid == source.Gid && syscall.Rename(draft, path) == nil {
+	// Unless the file may be open, or has other names or another owner, a rename does as well. It reads nothing, and the draft may be far away.
+	if p.alone && named && file.Nlink == ownNames && file.Uid == source.Uid && file.Gid == source.Gid && syscall.Rename(draft, path) == nil {
 		return nil
 	}
 	if !named && file.Nlink == 1 { // It has been replaced or removed, and only the record leads to it.
@@ -101,6 +101,9 @@ func copyOver(source, path string, size int64) error {
 	defer syscall.Close(from)
 	defer syscall.Close(to)
 	if err := cmp.Or(unread, unwritten); err != nil {
+		return err
+	}
+	if err := syscall.Flock(to, syscall.LOCK_EX|syscall.LOCK_NB); err != nil { // Another write may have begun.
 		return err
 	}
 	if err := pour(from, to, size); err != nil {

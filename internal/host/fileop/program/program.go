@@ -87,11 +87,17 @@ func run(kind, path, arg string) (err error) {
 }
 
 func finish(kind, path, arg string) error {
+	when := ""
+	if hasPrefix(arg, names.AfterRestart) || hasPrefix(arg, names.AfterKill) || hasPrefix(arg, names.Beside) {
+		when, arg = arg[:1], arg[1:]
+	}
 	pid, err := strconv.Atoi(arg)
-	p := interrupted{pid, hasPrefix(arg, "+")}
+	p := interrupted{pid: pid, last: when != "", alone: when == names.AfterRestart}
 	switch {
 	case err != nil:
 		return syscall.EINVAL
+	case when == names.Beside:
+		return renameStaged(path, readRecord(path+"/"+names.CopyStages))
 	case kind == "finish-many":
 		return p.finishMany()
 	case kind == "finish-copy":
