@@ -22,7 +22,7 @@ Three things follow.
 | EKS's taint in `drain.taints` | Not built. All old nodes of a group get it together, so all would be cordoned |
 | Never delete an evicted hold whose worker has actors, even after an uncordon | Not built. The kubelet deletes it when its grace ends, so a waiting drain returns anyway. Until then its deadline would count for the next drain |
 | A finalizer on the hold | Not built. An uninstall would hang, with no operator left to remove it |
-| Cordon a worker's name before it has joined | Not built. A drain can return before the operator has seen the node, so the issuer must decide in any case |
+| Cordon a worker's name before it has joined | [Added later](bugs/a-cordoned-new-node-stalls-upgrades.md). A drain can return before the operator has seen the node, so the issuer must decide in any case |
 | **The rule above** | Kept. 200 seeded orders of marks, drains and upgrades under lagging caches pass, and the earlier operator fails them |
 
 ## Wrong guesses
@@ -36,7 +36,7 @@ Three things follow.
 
 ## Costs and limits
 
-- Evicting a hold by hand drains its node. Evicting all of them cordons every worker, until each is empty or the holds' grace has ended. A cordon and an uncordon end that sooner.
+- Evicting a hold by hand drains its node. Evicting all of them drains [half of the workers at a time](bugs/evicting-all-holds-cordons-every-worker.md).
 - So does a drain that was begun and called off while no operator ran.
 - An uncordon takes effect once a new hold runs, which is a pod's start later.
 - A drain of a node whose worker has not joined may take 30 s, until the hold has ended by itself.

@@ -3727,7 +3727,9 @@ type DrainRequest struct {
 	// At the timeout, end the actors that remain, which then go on elsewhere from their last generations.
 	// That frees the worker in time; the gain was not measured. It is off because those actors can lose work. Set it if
 	// the machine will go then anyway. See journal/bugs/control-8-store-only-worker.md.
-	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	// The nodes need not have joined yet. One that has not is listed as down, and is cordoned when it joins.
+	Expected      bool `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3793,6 +3795,13 @@ func (x *DrainRequest) GetTimeout() *durationpb.Duration {
 func (x *DrainRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *DrainRequest) GetExpected() bool {
+	if x != nil {
+		return x.Expected
 	}
 	return false
 }
@@ -5544,14 +5553,15 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05spare\x18\x01 \x01(\bR\x05spare\"N\n" +
 	"\x11ListNodesResponse\x12#\n" +
 	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\x12\x14\n" +
-	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xa2\x01\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xbe\x01\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\tR\x04next\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x123\n" +
 	"\atimeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x14\n" +
-	"\x05force\x18\x05 \x01(\bR\x05force\"\xe3\x02\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1a\n" +
+	"\bexpected\x18\x06 \x01(\bR\bexpected\"\xe3\x02\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\rR\tremaining\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12=\n" +

@@ -189,9 +189,9 @@ func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
 	return r
 }
 
-// Cordon starts or ends the drain of a worker, which must be known. It is then no longer next in line.
+// Cordon starts or ends the drain of a worker, which is known from then on. It is then no longer next in line.
 func (s *Scheduler) Cordon(name string, on bool) {
-	n := s.nodes[name]
+	n := s.node(name)
 	if n.Cordoned == on && !n.Next {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/caller"
@@ -67,6 +68,26 @@ func (svc drainService) cordon(ctx context.Context, try *request.Attempt, names,
 		}
 	})
 	return cmp.Or(svc.term.SyncHolds(ctx), err)
+}
+
+// cordonExpected cordons those of the named workers that have not joined.
+func (svc drainService) cordonExpected(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := pki.CheckNode(name); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	if _, err := svc.term.Usable(ctx); err != nil {
+		return err
+	}
+	svc.term.Update(func(tx leader.Tx) {
+		for _, name := range names {
+			if _, known := tx.Worker(name); !known {
+				tx.Cordon(name, true)
+			}
+		}
+	})
+	return nil
 }
 
 // Uncordon implements the API.

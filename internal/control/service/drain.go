@@ -69,7 +69,12 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	}
 	d := &drain{Attempt: try, term: svc.term, clients: svc.clients, finder: svc.losses, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
 	deadline := request.StartOf(ctx).Latest.Add(timeout)
-	err = svc.begin(ctx, d, req.Msg.Next, deadline)
+	if req.Msg.Expected && try.Earlier == nil {
+		err = svc.cordonExpected(ctx, d.nodes)
+	}
+	if err == nil {
+		err = svc.begin(ctx, d, req.Msg.Next, deadline)
+	}
 	end()
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 )
 
 // Admit returns the node that a service account's token stands for. It lets a new worker join only on a node whose next drain would wait for it.
-// Stet cannot cordon a worker that it does not know, so that one would take actors on a node that counts as drained.
+// On a node that is leaving it waits until the operator has had Stet cordon it, or it would take actors on one that counts as drained.
 // A worker that is turned away asks again.
 func (n Nodes) Admit(ctx context.Context, token string) (join.Holder, error) {
 	holder, node, err := n.review(ctx, token)

@@ -114,7 +114,7 @@ func (n Nodes) tell(name string, f *facts, kind, reason, message string) {
 
 // drain returns nil once the worker may be switched off. Only a deadline stops an actor that cannot move.
 func (n Nodes) drain(ctx context.Context, name string, f *facts) error {
-	req, message := &v1.DrainRequest{Nodes: []string{name}}, "The node's actors are being moved, as "+f.leaving
+	req, message := &v1.DrainRequest{Nodes: []string{name}, Expected: f.node != nil && f.hasWorker}, "The node's actors are being moved, as "+f.leaving
 	if !f.deadline.IsZero() {
 		req.Timeout, req.Force = durationpb.New(max(time.Until(f.deadline)-lastSave, 0)), true
 		message += ". It will be gone at " + f.deadline.UTC().Format(time.RFC3339)

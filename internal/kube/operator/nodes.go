@@ -69,6 +69,8 @@ type term struct {
 	noticed, older       map[[2]string]time.Time
 	template             *holdTemplate
 	listedAt, templateAt time.Time
+	// down has the workers that were absent from Stet's last list.
+	down map[string]bool
 }
 
 // Run works until ctx ends.
@@ -99,6 +101,7 @@ func (t *term) pass(ctx context.Context) error {
 	templateErr := t.readTemplate(ctx)
 	all := t.survey()
 	listErr := t.list(ctx, all)
+	spare(all, t.down)
 	plans, readErr := t.decide(ctx, all)
 	entries := map[string]string{}
 	for name, p := range plans {
@@ -222,6 +225,10 @@ func (t *term) list(ctx context.Context, all map[string]*facts) error {
 		if f := all[n.Name]; f != nil && n.Role == string(pki.Worker) {
 			f.state = n.State
 		}
+	}
+	t.down = map[string]bool{}
+	for name, f := range all {
+		t.down[name] = f.absent()
 	}
 	return nil
 }

@@ -142,6 +142,7 @@ func TestANodeIsHeldBetweenTwoPodsOfItsWorker(t *testing.T) {
 func TestANewWorkerJoinsOnlyWhereADrainWouldWaitForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
+		r.worker.olderLeader = true
 		expect := func(when string, admitted bool) {
 			t.Helper()
 			if _, err := r.Admit(t.Context(), "token"); (err == nil) != admitted || errors.Is(err, join.ErrRefused) {

@@ -30,7 +30,7 @@ const (
 	drainCall
 	uncordonCall
 	forgetCall
-	// missedCall is the outcome of a drainCall for a worker that has not joined. It has cordoned nothing.
+	// missedCall is the outcome of a drainCall for a worker that has not joined, under a leader that cannot expect one. It has cordoned nothing.
 	missedCall
 	// lastCall, in a plan, leaves the last one as it is.
 	lastCall
@@ -45,6 +45,8 @@ type facts struct {
 	// hasWorker says that the node has a worker's pod, or is to get the next.
 	hasWorker bool
 	departure
+	// spared says that it serves on for now, unless its node has a mark. See [spare].
+	spared bool
 	// listed says that Stet has listed its nodes in this pass, and state is the worker's in that list, or empty.
 	listed bool
 	state  string
@@ -93,6 +95,8 @@ func (f *facts) plan() plan {
 		return plan{}
 	case f.node == nil:
 		p = f.planGone()
+	case f.leaving != "" && f.spared && !f.marked && !f.vacated():
+		p = f.planSpared()
 	case f.leaving != "":
 		p = f.planLeaving()
 	default:

@@ -29,6 +29,8 @@ import (
 type fakeWorker struct {
 	mu               sync.Mutex
 	joined, cordoned bool
+	// expected says that a drain has made it known before it joined, which none does under an older leader.
+	expected, olderLeader bool
 	// busy says that it has an actor, or a follower's only cut, that cannot leave.
 	busy bool
 	// forcedAt is when a drain has stopped that actor.
@@ -45,6 +47,8 @@ func (w *fakeWorker) state() string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
+	case !w.joined && w.expected:
+		return "down"
 	case !w.joined:
 		return ""
 	case !w.cordoned:
@@ -63,11 +67,12 @@ func (w *fakeWorker) Nodes(context.Context) ([]*v1.Node, error) {
 }
 
 func (w *fakeWorker) DrainWith(ctx context.Context, req *v1.DrainRequest, _ func(*v1.DrainResponse)) error {
+	w.with(func() { w.expected = w.expected || req.Expected && !w.olderLeader })
 	if w.state() == "" {
 		return connect.NewError(connect.CodeNotFound, errors.New("no worker is named n"))
 	}
 	w.with(func() { w.cordoned = true })
-	for began := time.Now(); w.state() != "drained"; {
+	for began := time.Now(); w.state() == "draining"; {
 		if req.Force && time.Since(began) >= req.Timeout.AsDuration() {
 			w.with(func() { w.busy, w.forcedAt = false, time.Now() })
 		}
