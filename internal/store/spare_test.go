@@ -2,8 +2,11 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -11,13 +14,31 @@ import (
 
 const roomInObjects = 44
 
+// An exactFS counts a blob from its first byte, as a real disk does, and not only once it has its name.
+type exactFS struct{ sizedFS }
+
+func (e exactFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := blobdir.Reserve + e.size
+	dirs, _ := e.List("/node/data") // It may have none yet.
+	slices.Sort(dirs)
+	for _, dir := range slices.Backward(dirs) { // A blob that leaves tmp meanwhile is found in its group's.
+		names, _ := e.List("/node/data/" + dir)
+		for _, name := range names {
+			if info, err := e.Stat("/node/data/" + dir + "/" + name); err == nil {
+				free -= info.Size()
+			}
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(free), TotalBytes: uint64(blobdir.Reserve + e.size)}, nil
+}
+
 // startFourOfWhichThreeAreTooFew returns a store with more objects than one node has room for. Each node has three quarters of them.
 func startFourOfWhichThreeAreTooFew(t *testing.T) (_ *cluster, keys []string) {
 	const groups, each = 12, 4
 	c := newCluster(t, 4)
 	for i, n := range c.nodes {
 		n.cfg.Groups, n.env.awayAfter = groups, 4*time.Second
-		n.env.fs = sizedFS{n.env.fs, n, roomInObjects * blobdir.Small}
+		n.env.fs = exactFS{sizedFS{n.env.fs, n, roomInObjects * blobdir.Small}}
 		c.start(i)
 	}
 	c.waitReady()
