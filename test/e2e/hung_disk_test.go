@@ -58,6 +58,33 @@ func TestAWorkerWithAHungDiskLosesItsActorsUntilThatIsBack(t *testing.T) {
 	c.Checkpoint("a")
 }
 
+// It has no follower, so no cut goes to the spool, however slow the store is.
+func TestAnActorThatUsesNoFileIsSavedOnAFrozenFileSystem(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	dir := filepath.Join(c.Dir, "nodes", "worker-1")
+	mountExt4(t, dir, "4G")
+	c.Up("--workers", "1")
+	c.Run("run", "--name", "a", "--", "bash", "-c", "exec 3<> <(:); echo ready; while :; do read -t 0.1 -u 3; done")
+	c.Eventually(func() error {
+		if logs := c.Run("logs", "a"); !strings.Contains(logs, "ready") {
+			return fmt.Errorf("its log is %q", logs)
+		}
+		return nil
+	})
+	c.Checkpoint("a")
+	c.Checkpoint("a")
+	must(t, exec.Command("fsfreeze", "-f", dir).Run())
+	thaw := func() { _ = exec.Command("fsfreeze", "-u", dir).Run() } // It fails if it is thawed already.
+	t.Cleanup(thaw)
+	for _, label := range []string{"first", "second", "third"} {
+		c.Run("checkpoint", "a", "--label", label)
+	}
+	thaw()
+	c.Run("suspend", "a")
+	c.Run("resume", "a")
+}
+
 func TestAForcedDrainEmptiesAWorkerWithAHungDisk(t *testing.T) {
 	t.Parallel()
 	c, _ := startOnHangingDisk(t)

@@ -220,6 +220,9 @@ func (d cutData) ReadAt(p []byte, off int64) (int, error) {
 	return len(p), nil
 }
 
+// Empty reports whether the volume has not changed since the last cut that was closed as committed.
+func (c *Cut) Empty() bool { return c.empty }
+
 // Close ends the cut. Unless it was committed, the next cut includes its changes.
 // Later calls do nothing.
 func (c *Cut) Close(committed bool) error {

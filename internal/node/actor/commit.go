@@ -141,12 +141,12 @@ func (in *saver) noteRepetition(u *snapshot.Upload) {
 		status.Generation = u.Generation
 		status.StoredBytes += u.StoredBytes
 	})
-	in.noteCommit(u.Generation, u.Kept().CutAt)
-	in.event("commit", "generation %d: the last one again, in less of the store's room", u.Generation)
+	<-in.recordCommit(u.Generation, u.Kept().CutAt, "the last one again, in less of the store's room")
 }
 
 // bookCommit ends a commit, and only then lets anyone count on its cut.
 func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
+	_, wasAhead := in.writer.Load().Backlog()
 	head, err := in.book()
 	in.book = nil
 	saved, last := s.Cut.Moment, in.callerOf(s.Job).last
@@ -181,14 +181,19 @@ func (in *saver) bookCommit(s *save.Step) (heads.Head, error) {
 	_, ahead := in.writer.Load().Backlog()
 	in.committedCut.Store(sequence)
 	in.feed.Committed(sequence, ahead)
-	in.noteCommit(upload.Generation, s.Cut.At)
 	if !s.Lent {
-		in.event("commit", "generation %d: paused %v, stored %d bytes of its provisional cuts in %v", upload.Generation, round(s.Cut.Pause), upload.StoredBytes, round(time.Since(in.uploadBegan)))
+		cost := fmt.Sprintf("paused %v, stored %d bytes of its provisional cuts in %v", round(s.Cut.Pause), upload.StoredBytes, round(time.Since(in.uploadBegan)))
+		<-in.recordCommit(upload.Generation, s.Cut.At, cost)
 		return head, nil
 	}
 	c := in.captured
 	in.noteKept(c, sequence, upload.ChangedBytes)
-	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
+	cost := fmt.Sprintf("paused %v, cut in %v, stored %d of %d changed bytes in %v",
 		round(c.Pause), round(c.taken.Sub(c.began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(c.taken)))
+	if c.files.Empty() && !wasAhead {
+		in.recordCommitUnlessHung(upload.Generation, s.Cut.At, cost)
+	} else {
+		<-in.recordCommit(upload.Generation, s.Cut.At, cost)
+	}
 	return head, nil
 }

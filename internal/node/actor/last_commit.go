@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
@@ -17,7 +18,7 @@ import (
 // commitFile holds its generation, in an instance's directory. The time of the record is that of its cut.
 const commitFile = "committed"
 
-// noteCommit comes before the volume hears of the commit, and before its acknowledgment.
+// noteCommit comes before the volume forgets the changes of the commit, and before its acknowledgment unless the disk hangs.
 func (in *parts) noteCommit(generation uint64, cutAt time.Time) {
 	f, err := os.OpenFile(in.path(commitFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil { // It is overwritten in place, which a full disk allows and no crash leaves half done.
@@ -26,6 +27,39 @@ func (in *parts) noteCommit(generation uint64, cutAt time.Time) {
 	}
 	if err != nil && in.ctx.Err() == nil {
 		slog.Warn("cannot note a commit for the next worker", "id", in.ID(), "error", err)
+	}
+}
+
+// recordCommit notes a commit and adds its event, after those of the commits before. It closes the result when that is done.
+// The note comes first, so that a disk which hangs does not hold the lock of the events, which a cut needs.
+func (in *saver) recordCommit(generation uint64, cutAt time.Time, cost string) <-chan struct{} {
+	before, done := in.recorded, make(chan struct{})
+	in.recorded = done
+	in.running.Go(func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		in.noteCommit(generation, cutAt)
+		in.event("commit", "generation %d: %s", generation, cost)
+	})
+	return done
+}
+
+// notePatience is how long a commit that changes no file waits for the worker's disk.
+const notePatience = 2 * time.Second
+
+// recordCommitUnlessHung is recordCommit for a commit that has no change of the volume, so that the next worker can do without its note.
+// An actor that uses no file is then saved and moved while that disk hangs.
+func (in *saver) recordCommitUnlessHung(generation uint64, cutAt time.Time, cost string) {
+	hung := in.recorded != nil && !chans.IsClosed(in.recorded)
+	done := in.recordCommit(generation, cutAt, cost)
+	if hung {
+		return
+	}
+	select {
+	case <-done:
+	case <-time.After(notePatience):
 	}
 }
 

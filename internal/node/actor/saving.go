@@ -62,6 +62,8 @@ type saver struct {
 	captured *cut
 	// book ends the commit whose Swap is over.
 	book func() (heads.Head, error)
+	// recorded is closed once the worker's disk has all that recordCommit was given. It is nil before the first call.
+	recorded <-chan struct{}
 	// uploadBegan is when the last Upload step did.
 	uploadBegan time.Time
 	trials      trials
