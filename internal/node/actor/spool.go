@@ -109,6 +109,8 @@ func (s feedSource) UnsavedHostFiles(files []fileref.HostFile) map[string]int64 
 	return s.in.unsavedHostFiles(files)
 }
 
+func (s feedSource) Sent(bytes uint64) { s.in.client().Sent(bytes) }
+
 // maySpool needs a volume that can make up for the loss of the spool.
 func (in *saver) maySpool() bool {
 	writer, fits := in.writer.Load(), hasRested(in.spool.refused.Load()) && in.host.ledger.MaySpool(in.spool.needed.Load())

@@ -85,11 +85,15 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     two windows of uploads left to send. One that fits in two windows never waits for one that does not. Its size is
 //     estimated from the last cut and the actor's growth. One cut begins for every two processors.
 //   - Who is encoded first? Cuts of up to 16 MiB, which never wait for larger ones. Of the larger ones that have a follower, one
-//     runs for every 16 processors, the oldest first. It keeps its turn for 0.7 s of its capture and 10 s of its encoding at
-//     most, and only against cuts of about its size. Routine commits from the spool and compaction come last.
+//     runs for every 16 processors, the oldest first. It keeps its turn for 0.7 s of its capture, and then until three quarters have
+//     reached the follower or 10 s have passed, and only against cuts of about its size.
+//     Routine commits from the spool and compaction come last.
 //   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, and up to 5 s if it
 //     idles or the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is congested, and so does
 //     compaction. Those that have begun send one pack at a time.
+//   - What about the way to a follower? Each has its own window, in which cuts of up to 4 MiB go first and larger ones take
+//     turns. While a spooled cut of over 16 MiB waits for the link, routine commits and compaction send one pack at a time.
+//     A follower lags once it has refused a cut, or has fallen 3 s behind a pace of 40 MB/s.
 //   - Who is sent first? Cuts of up to 4 MiB, which never wait for larger ones; then host files; then larger cuts, in turn;
 //     then routine commits of cuts that a follower has, one by one and small ones first; then compaction. Heads and leases
 //     never queue. If nothing gets through for 45 s, the checkpoints that wait are refused.

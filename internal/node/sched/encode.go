@@ -2,7 +2,7 @@ package sched
 
 import "time"
 
-// This file shares the worker's compressors. Heavy cuts that were encoded together would all end late, so they take turns, the oldest first.
+// This file shares the worker's compressors and link. Heavy cuts that were encoded and sent together would all end late, so they take turns, the oldest first.
 // They wait before their capture, which makes them younger. Frames then get the compressors by their jobs' deadlines. See journal/admitting-cuts.md.
 
 // expected returns the bytes of the actor's present cut, or an estimate of those before its capture. Growth is not expected to repeat.
@@ -16,15 +16,24 @@ func (a *Actor) expected() uint64 {
 // heavy reports whether the actor's present or next cut takes turns with others. One without a follower waits for the link instead.
 func (a *Actor) heavy() bool { return a.streams() && a.expected() > burstSize }
 
-// encoding reports whether the actor's cut has such a turn. A capture that lasts waits for a disk, and leaves the compressors idle.
-func (a *Actor) encoding(now time.Time) bool {
-	switch {
-	case a.phase == waiting || !a.heavy() || a.awaited():
-		return false
+// turn returns the size of the actor's cut if that has such a turn, and otherwise 0. A capture that lasts waits for a disk, and leaves the
+// compressors idle. A cut that waits for the link keeps its turn until so little is left that the next one's capture can overlap it.
+func (a *Actor) turn(now time.Time) uint64 {
+	var has bool
+	switch recent := now.Sub(a.captured) < longestEncoding; {
+	case a.phase == waiting:
+		if recent && a.sending(now) && a.delivered < a.size-a.size/overlap {
+			return a.size
+		}
 	case a.phase == uploading:
-		return now.Sub(a.captured) < longestEncoding
+		has = recent
+	default:
+		has = now.Sub(a.began) < aim
 	}
-	return now.Sub(a.began) < aim
+	if has && a.heavy() && !a.awaited() {
+		return a.expected()
+	}
+	return 0
 }
 
 // awaited reports whether the present cut is for a move or a request.

@@ -135,3 +135,44 @@ func TestARequestOrAMoveWaitsForNoTurnAndKeepsNone(t *testing.T) {
 	b.plan.Ask(asks)
 	b.expect(0, asks)
 }
+
+// deliver spools a cut that has been admitted, and begins to send it.
+func (b *bench) deliver(a *Actor, bytes uint64) {
+	b.capture(a, bytes)
+	b.plan.Delivering(b.now, a)
+	b.spooled(a, bytes)
+}
+
+func TestACutThatWaitsForTheLinkKeepsItsTurnUntilLittleIsLeft(t *testing.T) {
+	b := newBench(t)
+	first, second := b.rewriter(400e6), b.rewriter(400e6)
+	b.expect(followerAim, first)
+	b.deliver(first, 400e6)
+	for range 6 {
+		b.expect(time.Second)
+		b.plan.Sent(b.now, first, 50e6)
+	}
+	b.expect(0, second)
+}
+
+func TestAFollowerLagsByItsPaceAndNotByTheSizeOfTheCut(t *testing.T) {
+	for rate, lags := range map[uint64]bool{100e6: false, 10e6: true} {
+		b := newBench(t)
+		a, next := b.rewriter(400e6), b.rewriter(400e6)
+		b.expect(followerAim, a)
+		b.deliver(a, 1e9)
+		for range 6 {
+			b.now = b.now.Add(time.Second)
+			b.plan.Sent(b.now, a, rate)
+		}
+		if a.Lags(b.now) != lags || b.plan.LinkWanted(b.now) == lags {
+			t.Errorf("at %d bytes a second it lags: %t, and commits yield: %t", rate, a.Lags(b.now), b.plan.LinkWanted(b.now))
+		}
+		if !a.Lags(b.now.Add(2 * followerAim)) {
+			t.Errorf("after %d bytes a second, it does not lag when it stalls", rate)
+		}
+		if lags {
+			b.expect(0, next)
+		}
+	}
+}

@@ -35,6 +35,8 @@ func (s *Scheduler) update(tell func(now time.Time)) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	tell(now)
+	wanted := s.plan.LinkWanted(now)
+	s.Uploads.update(func() { s.Uploads.window.Yield(wanted) })
 	jobs, again := s.plan.Step(now, s.Uploads.uplink())
 	for _, job := range jobs {
 		job.Actor.Grant(job)
@@ -52,12 +54,7 @@ func (s *Scheduler) Restoring() (done func()) {
 
 // FailingOver puts a failover's rebuild or upload ahead of routine work, until done is called.
 func (s *Scheduler) FailingOver() (done func()) {
-	count := func(change int) {
-		s.update(func(now time.Time) {
-			s.plan.FailingOver(now, change)
-			s.Uploads.update(func() { s.Uploads.window.Yield(s.plan.failovers > 0) })
-		})
-	}
+	count := func(change int) { s.update(func(now time.Time) { s.plan.FailingOver(now, change) }) }
 	count(1)
 	return sync.OnceFunc(func() { count(-1) })
 }
@@ -202,6 +199,13 @@ func (c *Client) Delivering() (done func(failed bool)) {
 	defer c.s.mu.Unlock()
 	c.s.plan.Delivering(time.Now(), c.a)
 	return func(failed bool) { c.s.update(func(now time.Time) { c.s.plan.Delivered(now, c.a, failed) }) }
+}
+
+// Sent is [Plan.Sent].
+func (c *Client) Sent(bytes uint64) {
+	c.s.mu.Lock()
+	defer c.s.mu.Unlock()
+	c.s.plan.Sent(time.Now(), c.a, bytes)
 }
 
 // Lags is [Actor.Lags].

@@ -31,9 +31,11 @@ type stream struct {
 	// bursting is since when each cut has been one of a burst, or zero.
 	bursting time.Time
 
-	// delivering counts the cuts that the follower is being sent, since sentAt. lagged is when the last has failed or come late, or zero.
+	// delivering counts the cuts that the follower is being sent. They have kept pace until sentAt. lagged is when the last has failed or fallen behind, or zero.
 	delivering     int
 	sentAt, lagged time.Time
+	// delivered is the bytes that the follower has taken since the last capture.
+	delivered uint64
 
 	// committed is the last instant that the store is known to hold.
 	committed time.Time
@@ -83,6 +85,22 @@ func (p *Plan) Replaced(now time.Time, a *Actor) { a.sentAt, a.lagged = now, tim
 
 // Delivering says that the follower is being sent a cut. No further one is taken for it before Delivered.
 func (p *Plan) Delivering(now time.Time, a *Actor) { a.delivering, a.sentAt = a.delivering+1, now }
+
+// Sent counts a pack that the follower has taken. One that takes streamRate does not lag, however much it has to be sent.
+func (p *Plan) Sent(now time.Time, a *Actor, bytes uint64) {
+	a.delivered += bytes
+	a.sentAt = a.sentAt.Add(min(timeFor(bytes, streamRate), now.Add(followerAim).Sub(a.sentAt)))
+}
+
+// sending reports whether a heavy cut has been spooled, and is still on its way to a sound follower. The link is then what that cut waits for.
+func (a *Actor) sending(now time.Time) bool {
+	return a.delivering > 0 && max(a.size, a.delivered) > burstSize && !a.Lags(now)
+}
+
+// LinkWanted reports whether routine commits and compaction should leave the link to cuts that are nowhere else, or to a failover.
+func (p *Plan) LinkWanted(now time.Time) bool {
+	return p.failovers > 0 || slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.sending(now) })
+}
 
 // Delivered ends a Delivering.
 func (p *Plan) Delivered(now time.Time, a *Actor, failed bool) {

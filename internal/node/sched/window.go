@@ -23,7 +23,15 @@ const (
 	ranks
 )
 
-// A Transfer is one request to the store.
+// RankOf returns the rank of a cut's transfers, given the bytes that it is known to have.
+func RankOf(bytes uint64) Rank {
+	if bytes <= small {
+		return Small
+	}
+	return Large
+}
+
+// A Transfer is one request to the store or a follower.
 type Transfer struct {
 	Rank Rank
 	Size int
@@ -59,6 +67,9 @@ func NewTakeovers() *Window {
 	return &Window{delay: takeoverDelay, size: widest, widest: widest, largestPack: blob.UsualPack}
 }
 
+// NewDeliveries returns a window for the cuts that go to one follower. It begins narrow, and so learns that follower's own latency first.
+func NewDeliveries() *Window { return &Window{delay: takeoverDelay, size: narrowest, widest: widest} }
+
 // NewFetches returns a window that keeps fetches from timing out.
 func NewFetches() *Window {
 	return &Window{delay: fetchDelay, size: widestFetch, widest: widestFetch, largestPack: blob.UsualPack}
@@ -75,7 +86,7 @@ func (w *Window) Fit(widest, largestPack int) {
 	w.size, w.widest, w.largestPack = min(w.size, float64(widest)), float64(widest), largestPack
 }
 
-// Yield says whether routine commits and compaction leave the link to a failover.
+// Yield says whether routine commits and compaction leave the link to a failover, or to a heavy cut for a follower.
 func (w *Window) Yield(yields bool) { w.yields = yields }
 
 // Grace returns how much longer than on an idle store a transfer may take before it counts as lost.

@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
-	// A follower is sent deliveryWidth packs at once, and has followerPatience to answer each call.
+	// A follower is sent deliveryWidth packs of a cut at once at most. A call fails once it has made no progress for followerPatience.
 	deliveryWidth, followerPatience = 8, 10 * time.Second
-	// A host file has that time once more for each patienceBytes.
-	patienceBytes = 16 << 20
 	// A follower that lives takes a pack of up to promptBytes within heldFor.
 	promptBytes = 1 << 20
 	// mostOffers is how often one offer is made to a follower that keeps lacking packs.
@@ -33,6 +33,9 @@ type Delivery struct {
 	cancel context.CancelCauseFunc
 	turns  *semaphore.Weighted
 	packs  sync.WaitGroup
+	// queuing is held by the one pack that waits for the window, so that deliveries take turns. It guards sent.
+	queuing *semaphore.Weighted
+	sent    int64
 	// hostFiles are those of its cut.
 	hostFiles []fileref.HostFile
 }
@@ -42,7 +45,7 @@ func (f *Feed) Begin(ctx context.Context, hostFiles []fileref.HostFile) *Deliver
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.newest.Stop()
-	d := &Delivery{feed: f, to: f.follower, hostFiles: hostFiles, turns: semaphore.NewWeighted(deliveryWidth)}
+	d := &Delivery{feed: f, to: f.follower, hostFiles: hostFiles, turns: semaphore.NewWeighted(deliveryWidth), queuing: semaphore.NewWeighted(1)}
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
 	if f.newest = d; d.to == (Follower{}) {
 		d.Stop()
@@ -79,10 +82,31 @@ func (d *Delivery) send(key string) error {
 		return err
 	}
 	defer pack.Close()
+	leave, err := d.enter(size)
+	if err != nil {
+		return err
+	}
 	if size <= promptBytes {
 		defer d.doubtIfSilent().Stop()
 	}
-	return d.feed.putPack(d.ctx, followerPatience, d.to, key, pack, size)
+	ctx, cancel := blob.WhileAdvancing(d.ctx, followerPatience)
+	defer cancel()
+	err = d.feed.putPack(ctx, d.to, key, advancing{pack, ctx}, size)
+	if err == nil {
+		d.feed.source.Sent(uint64(size))
+	}
+	leave(err)
+	return err
+}
+
+// enter waits for a pack's turn on the way to the follower.
+func (d *Delivery) enter(size int64) (leave func(error), _ error) {
+	if err := d.queuing.Acquire(d.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer d.queuing.Release(1)
+	d.sent += size
+	return d.to.route.enter(d.ctx, sched.RankOf(uint64(d.sent)), size)
 }
 
 // doubtIfSilent stops the follower's last cut from counting, unless the timer is stopped soon. A call to a dead host fails only much later.
@@ -96,9 +120,15 @@ func (d *Delivery) sendHostFile(f fileref.HostFile) error {
 		return err
 	}
 	defer content.Close()
-	ctx, cancel := context.WithTimeout(d.ctx, followerPatience*time.Duration(1+f.Size/patienceBytes))
+	leave, err := d.to.route.enter(d.ctx, sched.Chained, min(f.Size, blob.UsualPack))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := blob.WhileAdvancing(d.ctx, followerPatience)
 	defer cancel()
-	return d.to.putHostFile(ctx, f.Hash, content, f.Size)
+	err = d.to.putHostFile(ctx, f.Hash, advancing{content, ctx}, f.Size)
+	leave(err)
+	return err
 }
 
 // Finish offers the cut of that instant, and ends the delivery. All the cut's new packs must have been added.

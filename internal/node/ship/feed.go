@@ -28,6 +28,8 @@ type Source interface {
 	OpenHostFile(fileref.HostFile) (io.ReadCloser, error)
 	// UnsavedHostFiles returns, by hash, the sizes of those files that the store is not known to hold.
 	UnsavedHostFiles([]fileref.HostFile) map[string]int64
+	// Sent hears of each pack of the spool that the follower has taken.
+	Sent(bytes uint64)
 }
 
 // Progress is what a feed knows of its followers.
@@ -62,6 +64,8 @@ type Feed struct {
 	since uint64
 	// confirmed is when the follower has taken that cut.
 	confirmed time.Time
+	// doubted says that the follower has refused a cut or been silent, and has taken none since.
+	doubted bool
 }
 
 // NewFeed returns a feed without a follower. id is the actor's, for logs.
@@ -75,7 +79,7 @@ func (f *Feed) SetFollower(to Follower) (old Follower) {
 	defer f.mu.Unlock()
 	old, f.follower, f.progress.Address = f.follower, to, to.address
 	if old != to {
-		f.since = 0
+		f.since, f.doubted = 0, false
 		f.voidLocked()
 	}
 	return old
@@ -149,6 +153,7 @@ func (f *Feed) noteOffered(to Follower, sequence uint64) (since uint64) {
 func (f *Feed) noteTaken(by Follower, sequence uint64, at time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.doubted = f.doubted && by != f.follower
 	if sequence <= f.committed {
 		return
 	}
@@ -163,13 +168,20 @@ func (f *Feed) doubt(by Follower) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if by == f.follower {
-		f.progress.At, f.held = time.Time{}, 0
+		f.progress.At, f.held, f.doubted = time.Time{}, 0, true
 	}
 }
 
-func (f *Feed) putPack(ctx context.Context, patience time.Duration, to Follower, key string, pack io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+// Blameless reports whether the follower answers, and takes packs about as fast as the worker's other followers do.
+// If its cuts come late, the cause is then the owner's link or processors, and another follower would do no better.
+func (f *Feed) Blameless() bool {
+	f.mu.Lock()
+	to, doubted := f.follower, f.doubted
+	f.mu.Unlock()
+	return to != Follower{} && !doubted && to.keepsPace()
+}
+
+func (f *Feed) putPack(ctx context.Context, to Follower, key string, pack io.Reader, size int64) error {
 	if err := to.putPack(ctx, key, pack, size); err != nil {
 		return err
 	}
@@ -185,7 +197,9 @@ func (f *Feed) ToFollower() Beside {
 	return func(ctx context.Context, key string, pack []byte) {
 		to, size := f.to(), int64(len(pack))
 		send := func(ctx context.Context, pack []byte) {
-			if f.putPack(ctx, copyPatience, to, key, bytes.NewReader(pack), size) != nil {
+			ctx, cancel := context.WithTimeout(ctx, copyPatience)
+			defer cancel()
+			if f.putPack(ctx, to, key, bytes.NewReader(pack), size) != nil {
 				failed.Store(true)
 			}
 		}

@@ -36,6 +36,8 @@ type Sender struct {
 	Calls, Bulk *http.Client
 	// Zone is the worker's own, or empty.
 	Zone string
+	// routes has a *route for the address of each worker that has been a follower.
+	routes sync.Map
 }
 
 // put sends a worker so many bytes, and returns its answer.
@@ -61,11 +63,14 @@ func (s *Sender) put(ctx context.Context, client *http.Client, address, path str
 // A Follower is the worker that would take an actor over, as that actor's owner calls it. It is comparable, and the zero value is nobody.
 type Follower struct {
 	sender      *Sender
+	route       *route
 	address, id string
 }
 
 // Follower returns the worker at address, as the follower of the actor id.
-func (s *Sender) Follower(address, id string) Follower { return Follower{s, address, id} }
+func (s *Sender) Follower(address, id string) Follower {
+	return Follower{s, s.route(address), address, id}
+}
 
 func (f Follower) putPack(ctx context.Context, key string, pack io.Reader, size int64) error {
 	_, err := f.sender.put(ctx, f.sender.Bulk, f.address, followerPath+f.id+"/"+url.PathEscape(key), pack, size)
@@ -108,13 +113,10 @@ func (s *Sender) ToTarget(address, id string) Beside {
 // A link is narrow once its sends have taken narrowAfter, at under narrowRate bytes a second.
 const narrowAfter, narrowRate = 2 * time.Second, 4 << 20
 
-// A sendPace tells when the link is too narrow for packs to cross it twice. It counts only the time in which one is on its way.
+// A sendPace tells when the link is too narrow for packs to cross it twice.
 type sendPace struct {
-	mu      sync.Mutex
-	sending int
-	since   time.Time
-	busy    time.Duration
-	sent    int
+	mu sync.Mutex
+	meter
 }
 
 // begin reports whether to send a further pack. End must then follow.
@@ -124,15 +126,31 @@ func (p *sendPace) begin() bool {
 	if p.busy > narrowAfter && float64(p.sent) < narrowRate*p.busy.Seconds() {
 		return false
 	}
-	p.sending++
-	if p.sending == 1 {
-		p.since = time.Now()
-	}
+	p.meter.begin()
 	return true
 }
 
 func (p *sendPace) end(size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sending, p.sent, p.busy, p.since = p.sending-1, p.sent+size, p.busy+time.Since(p.since), time.Now()
+	p.meter.end(size)
+}
+
+// A meter counts the bytes that packs have carried, and the time in which one was on its way.
+type meter struct {
+	sending int
+	since   time.Time
+	busy    time.Duration
+	sent    int
+}
+
+func (m *meter) begin() {
+	m.sending++
+	if m.sending == 1 {
+		m.since = time.Now()
+	}
+}
+
+func (m *meter) end(size int) {
+	m.sending, m.sent, m.busy, m.since = m.sending-1, m.sent+size, m.busy+time.Since(m.since), time.Now()
 }
