@@ -85,9 +85,9 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     two windows of uploads left to send. One that fits in two windows never waits for one that does not. Its size is
 //     estimated from the last cut and the actor's growth. One cut begins for every two processors.
 //   - Who is encoded first? Cuts of up to 16 MiB, which never wait for larger ones. Of the larger ones that have a follower, one
-//     runs for every 16 processors, the oldest first. It keeps its turn for 0.7 s of its capture, and then until three quarters have
-//     reached the follower or 10 s have passed, and only against cuts of about its size.
-//     Routine commits from the spool and compaction come last.
+//     runs for every 16 processors, the oldest first, and holds up only cuts of about its size. A capture counts half after
+//     0.7 s, and not at all after 10. The turn ends once three quarters of the cut have reached the follower, or 10 s after
+//     the capture. Routine commits from the spool and compaction get the compressors last.
 //   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, and up to 5 s if it
 //     idles or the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is congested, and so does
 //     compaction. Those that have begun send one pack at a time.

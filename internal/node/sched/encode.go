@@ -16,24 +16,27 @@ func (a *Actor) expected() uint64 {
 // heavy reports whether the actor's present or next cut takes turns with others. One without a follower waits for the link instead.
 func (a *Actor) heavy() bool { return a.streams() && a.expected() > burstSize }
 
-// turn returns the size of the actor's cut if that has such a turn, and otherwise 0. A capture that lasts waits for a disk, and leaves the
-// compressors idle. A cut that waits for the link keeps its turn until so little is left that the next one's capture can overlap it.
-func (a *Actor) turn(now time.Time) uint64 {
-	var has bool
-	switch recent := now.Sub(a.captured) < longestEncoding; {
-	case a.phase == waiting:
-		if recent && a.sending(now) && a.delivered < a.size-a.size/overlap {
-			return a.size
-		}
-	case a.phase == uploading:
-		has = recent
-	default:
-		has = now.Sub(a.began) < aim
+// A turn is held or awaited by a heavy cut of about size bytes. Share is 1, or a half for a capture that lasts.
+type turn struct {
+	size  uint64
+	share float64
+}
+
+// turn returns that of the actor's cut, or the zero value. A capture that lasts waits for a disk, so one more may begin beside it.
+// A cut that waits for the link keeps its turn until so little is left that the next one's capture can overlap it.
+func (a *Actor) turn(now time.Time) turn {
+	recent := now.Sub(a.captured) < longestEncoding
+	switch {
+	case a.phase == waiting && recent && a.sending(now) && a.delivered < a.size-a.size/overlap:
+		return turn{a.size, 1}
+	case a.phase == waiting || !a.heavy() || a.awaited():
+		return turn{}
+	case a.phase == uploading && recent, a.phase < uploading && now.Sub(a.began) < aim:
+		return turn{a.expected(), 1}
+	case a.phase < uploading && now.Sub(a.began) < longestEncoding:
+		return turn{a.expected(), 0.5}
 	}
-	if has && a.heavy() && !a.awaited() {
-		return a.expected()
-	}
-	return 0
+	return turn{}
 }
 
 // awaited reports whether the present cut is for a move or a request.
@@ -45,16 +48,16 @@ func (r *room) takeTurn(a *Actor) bool {
 	if !a.heavy() {
 		return true
 	}
-	size, peers := a.expected(), 0
-	for _, other := range r.encoding {
-		if other <= peerRatio*size && size <= peerRatio*other {
-			peers++
+	size, free := a.expected(), float64(r.encoders)
+	for _, other := range r.turns {
+		if other.size <= peerRatio*size && size <= peerRatio*other.size {
+			free -= other.share
 		}
 	}
-	if peers >= r.encoders {
-		r.encoding = append(r.encoding, size)
+	if free <= 0 {
+		r.turns = append(r.turns, turn{size, 1})
 	}
-	return peers < r.encoders
+	return free > 0
 }
 
 // CutDue returns the deadline of the frames of a cut that has been captured. A light cut's is zero.

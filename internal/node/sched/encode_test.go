@@ -109,6 +109,15 @@ func TestACutThatStallsLosesItsTurn(t *testing.T) {
 	b.expect(time.Millisecond, third)
 }
 
+func TestCapturesThatLastDoNotPileUp(t *testing.T) {
+	b := newBench(t)
+	first, second, third := b.rewriter(300e6), b.rewriter(300e6), b.rewriter(300e6)
+	b.expect(followerAim, first)
+	b.expect(aim, second)
+	b.expect(longestEncoding - aim - time.Millisecond)
+	b.expect(time.Millisecond, third)
+}
+
 func TestFirstSavesTakeTurnsAndTheCutsAfterThemDoNot(t *testing.T) {
 	b := newBench(t)
 	b.link.Full = true // So all go to their followers.
