@@ -387,9 +387,9 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 			dead[pid] = status
 			continue
 		}
-		alive := 0
+		alive, counted := 0, 0
 		if len(threads) > 0 && threads[0].Tid == pid {
-			alive = threads[0].Status.Threads
+			alive, counted = threads[0].Status.Threads, threads[0].Status.Threads
 		} else {
 			status, err := hostproc.ReadStatus(pid)
 			_, known := s.dead[pid]
@@ -404,10 +404,12 @@ func (s *stopper) missing() (tids, pids []pidns.HostPID, err error) {
 				tids = append(tids, pid)
 			}
 			if !killed {
-				alive = status.Threads - 1
+				alive, counted = status.Threads-1, status.Threads
 			}
 		}
-		if alive != len(threads) {
+		// A thread that has ended since a sibling was read may have left that one children or signals.
+		stale := slices.ContainsFunc(threads, func(t *Thread) bool { return t.Status.Threads != counted })
+		if alive != len(threads) || stale {
 			tids, pids = append(tids, pid), append(pids, pid)
 		}
 		if len(threads) > 0 {
