@@ -1405,7 +1405,9 @@ type WarmRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// As in StartRequest.
-	Keys          []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys []byte `protobuf:"bytes,140,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The worker fetches nothing, and answers once the actor may stop for its last cut. An earlier release warms as ever.
+	Turn          bool `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1454,13 @@ func (x *WarmRequest) GetKeys() []byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *WarmRequest) GetTurn() bool {
+	if x != nil {
+		return x.Turn
+	}
+	return false
 }
 
 type WarmResponse struct {
@@ -3534,10 +3543,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"MODE_EVICT\x10\x04\"!\n" +
 	"\vLendRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\"\x0e\n" +
-	"\fLendResponse\"2\n" +
+	"\fLendResponse\"F\n" +
 	"\vWarmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
-	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\"\x0e\n" +
+	"\x04keys\x18\x8c\x01 \x01(\fR\x04keys\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\bR\x04turn\"\x0e\n" +
 	"\fWarmResponse\"\"\n" +
 	"\x10AdvancingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +

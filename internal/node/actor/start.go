@@ -70,7 +70,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	giveWay := in.host.wave.Hurry()
 	defer giveWay()
 	if plan.Why == life.Move {
-		defer in.host.wave.Blackout()()
+		thawed := in.host.wave.Blackout(in.ID())
+		context.AfterFunc(in.ctx, thawed)
+		defer in.afterBegin(thawed)
 	}
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
@@ -141,6 +143,18 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		"processes", round(time.Since(built)))
 	in.begin = func(_ context.Context, head heads.Head, from heads.Kept) error { return in.resume(head, from, took) }
 	return b.inheritCommands(from)
+}
+
+// afterBegin has f called once a rebuilt instance has begun to run.
+func (in *Instance) afterBegin(f func()) {
+	begin := in.begin
+	if begin == nil { // Its rebuild has failed.
+		return
+	}
+	in.begin = func(ctx context.Context, head heads.Head, from heads.Kept) error {
+		defer f()
+		return begin(ctx, head, from)
+	}
 }
 
 // finishChanges completes or discards the copies and uploads that a restart has cut short. Nothing else may touch the files

@@ -122,16 +122,31 @@ func (h *handover) round() {
 	began := h.node.now
 	h.try(Step{Kind: Round, Slowed: h.rounds.slowed}, func(carried Result) {
 		h.warm(func() {
-			took := h.node.now - began
-			h.try(Step{Kind: Depart}, func(left Result) {
-				if h.moves && h.rounds.next(h.node.now, round{took, carried.Bytes, left.Bytes}) != stop {
-					h.round()
-				} else {
-					h.cut()
-				}
-			})
+			last := round{took: h.node.now - began, carried: carried.Bytes}
+			h.depart(last, func() { h.takeTurn(last) })
 		})
 	})
+}
+
+// depart calls then if so little has changed since the last round that the actor should stop. Otherwise another round follows.
+func (h *handover) depart(last round, then func()) {
+	h.try(Step{Kind: Depart}, func(r Result) {
+		last.left = r.Bytes
+		if h.moves && h.rounds.next(h.node.now, last) != stop {
+			h.round()
+		} else {
+			then()
+		}
+	})
+}
+
+// takeTurn stops the actor once its target is free for it. A burst may have begun by then.
+func (h *handover) takeTurn(last round) {
+	if h.warms {
+		h.try(Step{Kind: Warm, Turn: true}, func(Result) { h.depart(last, h.cut) })
+	} else {
+		h.cut()
+	}
 }
 
 func (h *handover) cut() {

@@ -56,6 +56,9 @@ func stepsUntilCut(t *testing.T, to heads.Owner, took time.Duration, bytes ...ui
 			now += took
 		}
 		kinds = append(kinds, step.Kind)
+		if step.Turn {
+			kinds[len(kinds)-1] = "turn"
+		}
 		n.Done(now, step, r)
 	}
 	return kinds
@@ -68,8 +71,15 @@ func TestASuspensionTakesOneRound(t *testing.T) {
 }
 
 func TestABurstAfterTheLastRoundIsNotCarriedByTheLastCut(t *testing.T) {
-	got := stepsUntilCut(t, heads.Owner{Node: "v", Lease: "m"}, 50*time.Millisecond, 1<<20, 900<<20, 900<<20, 1<<20)
-	if !slices.Equal(got, []StepKind{Warm, Round, Warm, Depart, Round, Warm, Depart, Cut}) {
+	got := stepsUntilCut(t, heads.Owner{Node: "v", Lease: "m"}, 50*time.Millisecond, 1<<20, 900<<20, 900<<20, 1<<20, 1<<20)
+	if !slices.Equal(got, []StepKind{Warm, Round, Warm, Depart, Round, Warm, Depart, "turn", Depart, Cut}) {
+		t.Errorf("it takes %v", got)
+	}
+}
+
+func TestNorIsABurstThatBeginsWhileTheMoveWaitsForItsTurn(t *testing.T) {
+	got := stepsUntilCut(t, heads.Owner{Node: "v", Lease: "m"}, 50*time.Millisecond, 1<<20, 1<<20, 900<<20, 900<<20, 1<<20, 1<<20)
+	if !slices.Equal(got, []StepKind{Warm, Round, Warm, Depart, "turn", Depart, Round, Warm, Depart, "turn", Depart, Cut}) {
 		t.Errorf("it takes %v", got)
 	}
 }

@@ -61,7 +61,7 @@ const (
 
 // Steps on the worker at Address, which a move is for.
 const (
-	// Warm has it fetch the newest generation.
+	// Warm has it fetch the newest generation. One for a Turn only waits until it has nothing else to do that would lengthen a blackout.
 	Warm StepKind = "warm"
 	// Send gives it Order, and returns the error of its reply.
 	Send StepKind = "send"
@@ -83,7 +83,7 @@ type Step struct {
 	// Unheard marks the Claim and the Thaw of an adoption.
 	Unheard bool
 	// IfIdle makes a Cut fail if the actor is busy.
-	Slowed, IfIdle bool
+	Slowed, IfIdle, Turn bool
 	// Unasked is that of a Cut's order.
 	Unasked bool
 	// Flush makes a Fence first wait until the connections that the program has closed are sent to their ends.

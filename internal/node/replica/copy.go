@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/wallclock"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/capacity"
 	"github.com/stet-run/stet/internal/node/restore"
@@ -109,9 +108,6 @@ func (s *Set) Warm(ctx context.Context, id string) error {
 	}
 	if !endsRound && err == nil && saved.Manifest.Footprint.MostlySwapped() {
 		s.Wave.AwaitBackfills(ctx)
-	}
-	if endsRound && err == nil && !head.Hot(wallclock.Now()) { // What a hot one changes meanwhile would cost it more.
-		s.Wave.AwaitTurn(ctx, id)
 	}
 	return err
 }

@@ -164,7 +164,7 @@ func (s *Set) follow(id string, update update) (fetched uint64, _ error) {
 		s.copyOfLocked(id).claim.Reserve(capacity.Idle, 0)
 	}
 	c := s.copyOfLocked(id)
-	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(c.ctx, keptWidth)))
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, keptWidth), s.Wave.GiveWay)))
 	defer cancel()
 	c.stopKeeping = cancel
 	in := c.intake

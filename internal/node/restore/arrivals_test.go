@@ -20,8 +20,8 @@ func TestMovesThatEndTheirRoundsTogetherStopInTurn(t *testing.T) {
 					t.Error("two are stopped at once")
 				}
 				defer stopped.Add(-1)
-				time.Sleep(lastCutTime / 2)
-				defer a.blackout()()
+				time.Sleep(400 * time.Millisecond)
+				defer a.blackout(id)()
 				time.Sleep(300 * time.Millisecond)
 			})
 		}
@@ -38,12 +38,38 @@ func TestARebuildThatHangsHoldsUpNoOtherMoveForLong(t *testing.T) {
 		w, began := NewWave(), time.Now()
 		w.arrivals.awaitTurn(t.Context(), "a")
 		w.arrivals.awaitTurn(t.Context(), "a") // Its own turn is no obstacle.
-		w.arrivals.blackout()
+		w.arrivals.blackout("a")
 		for range 100 {
 			w.Yielder()(t.Context())()
 		}
 		if w.arrivals.awaitTurn(t.Context(), "b"); time.Since(began).Round(longestBlackout) != longestBlackout {
 			t.Errorf("it waited for %v", time.Since(began))
 		}
+	})
+}
+
+func TestAnActorStopsOnlyOnceTheLoadsUnderWayHaveEndedAndNoOtherBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fetch, lastCut, rebuild = 200 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond
+		w, began := NewWave(), time.Now()
+		time.AfterFunc(fetch, w.GiveWay(t.Context()))
+		if w.AwaitTurn(t.Context(), "a"); time.Since(began).Round(fetch) != fetch {
+			t.Errorf("its turn came after %v", time.Since(began))
+		}
+		var loaded atomic.Bool
+		load := func() {
+			w.Yielder()(t.Context())()
+			loaded.Store(true)
+		}
+		go load()
+		time.Sleep(lastCut)
+		thawed := w.Blackout("a")
+		time.Sleep(rebuild)
+		if loaded.Load() {
+			t.Error("a load has begun in its blackout")
+		}
+		thawed()
+		load()
+		time.Sleep(answerTime)
 	})
 }

@@ -84,17 +84,20 @@ func (w *Wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
 func (w *Wave) Yielder() page.Turn {
 	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
 	return func(ctx context.Context) func() {
-		if w.arrivals.giveWay(ctx); !w.Calm() {
+		if w.arrivals.giveWay(ctx)(); !w.Calm() { // A wait for a blackout spends none of the allowance.
 			w.yieldUntil(ctx, end())
 		}
-		return func() {}
+		return w.arrivals.giveWay(ctx)
 	}
 }
 
-// Blackout begins with a move's rebuild. Other loads give way until the actor has had time to answer.
-func (w *Wave) Blackout() (rebuilt func()) { return w.arrivals.blackout() }
+// GiveWay is the [page.Turn] of a load that gives way only to moves.
+func (w *Wave) GiveWay(ctx context.Context) (done func()) { return w.arrivals.giveWay(ctx) }
 
-// AwaitTurn ends a round of an actor's move once no other actor is in its blackout, or about to be.
+// Blackout begins with a move's rebuild. Other loads give way until the actor has had time to answer.
+func (w *Wave) Blackout(id string) (thawed func()) { return w.arrivals.blackout(id) }
+
+// AwaitTurn returns once an actor that moves here may stop for its last cut. Other moves and loads then give way to it.
 func (w *Wave) AwaitTurn(ctx context.Context, id string) { w.arrivals.awaitTurn(ctx, id) }
 
 // AwaitBackfills returns once at most one backfill is left, or after longestBacklog. An actor is not saved until its
@@ -142,8 +145,9 @@ func (w *Wave) ForFiles() func(context.Context) context.Context {
 	rank := w.ranked(filesDelay)
 	return func(ctx context.Context) context.Context {
 		return page.WithTurns(rank(ctx), func(ctx context.Context) func() {
-			w.arrivals.giveWay(ctx)
-			return page.AwaitTurn(rank(ctx))
+			over := w.arrivals.giveWay(ctx)
+			done := page.AwaitTurn(rank(ctx))
+			return func() { done(); over() }
 		})
 	}
 }

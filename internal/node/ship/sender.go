@@ -32,8 +32,9 @@ type Beside = func(ctx context.Context, key string, pack []byte)
 
 // A Sender calls other workers. Goroutines may share it.
 type Sender struct {
-	// Calls notices a dead peer quickly. Bulk carries what followers are sent.
-	Calls, Bulk *http.Client
+	// Calls and Rounds notice a dead peer quickly. Rounds carries the packs of moves' rounds, so that no stopped actor's calls queue behind those.
+	// Bulk carries what followers are sent.
+	Calls, Rounds, Bulk *http.Client
 	// Zone is the worker's own, or empty.
 	Zone string
 	// routes has a *route for the address of each worker that has been a follower.
@@ -93,8 +94,13 @@ func (f Follower) offer(ctx context.Context, o *snapshot.Offer) (missing []strin
 	return missing, err
 }
 
-// ToTarget returns the Beside of one round of a move to the worker at address, or nil for "".
-func (s *Sender) ToTarget(address, id string) Beside {
+// Round returns the Beside of one round of a move to the worker at address, or nil for "".
+func (s *Sender) Round(address, id string) Beside { return s.toTarget(s.Rounds, address, id) }
+
+// LastCut is Round for the cut through which the actor stands still.
+func (s *Sender) LastCut(address, id string) Beside { return s.toTarget(s.Calls, address, id) }
+
+func (s *Sender) toTarget(client *http.Client, address, id string) Beside {
 	if address == "" {
 		return nil
 	}
@@ -104,7 +110,7 @@ func (s *Sender) ToTarget(address, id string) Beside {
 			return
 		}
 		defer pace.end(len(pack))
-		if _, err := s.put(ctx, s.Calls, address, targetPath+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
+		if _, err := s.put(ctx, client, address, targetPath+id+"/"+url.PathEscape(key), bytes.NewReader(pack), int64(len(pack))); err != nil {
 			slog.Debug("send a pack to a move's target", "actor", id, "error", err)
 		}
 	}

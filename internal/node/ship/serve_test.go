@@ -27,7 +27,7 @@ func TestOnlyBytesFromAnotherZoneCountAsCrossed(t *testing.T) {
 	server.ServeMoves(func(_, _ string, pack []byte) error { taken += len(pack); return nil })
 	for zone, size := range map[string]int{"zone ä": 1, "": 10, "zone b": 100} {
 		sender := Sender{Calls: &http.Client{Transport: loop{server.Mux}}, Zone: zone}
-		sender.ToTarget("target.test", "a")(t.Context(), "key", make([]byte, size))
+		sender.LastCut("target.test", "a")(t.Context(), "key", make([]byte, size))
 	}
 	if taken != 111 || server.Crossed.Load() != 100 {
 		t.Errorf("of %d bytes, %d have crossed", taken, server.Crossed.Load())

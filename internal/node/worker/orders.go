@@ -113,6 +113,10 @@ func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) 
 	if err := s.holdKeys(ctx, req.Msg.Keys); err != nil {
 		return nil, err
 	}
+	if host := s.worker.actors(); host != nil && req.Msg.Turn {
+		host.Replicas().Wave.AwaitTurn(ctx, req.Msg.Id)
+		return connect.NewResponse(&v1.WarmResponse{}), nil
+	}
 	err := s.worker.whileHealthy(func() error { return s.worker.host.Warm(ctx, req.Msg.Id) })
 	return connect.NewResponse(&v1.WarmResponse{}), err
 }

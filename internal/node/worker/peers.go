@@ -39,17 +39,20 @@ type peers struct {
 }
 
 func newPeers(id *pki.Identity, zone string) peers {
-	transport := rpc.NewTransport(id, pki.Worker)
-	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
-	return peers{&ship.Sender{Calls: &http.Client{Transport: transport}, Bulk: &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}, Zone: zone}, &sync.Map{}}
+	watchful := func() *http.Client {
+		transport := rpc.NewTransport(id, pki.Worker)
+		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
+		return &http.Client{Transport: transport}
+	}
+	return peers{&ship.Sender{Calls: watchful(), Rounds: watchful(), Bulk: &http.Client{Transport: rpc.NewBulkTransport(id, pki.Worker)}, Zone: zone}, &sync.Map{}}
 }
 
 func (p peers) at(address string) stetv1connect.WorkerServiceClient {
 	return stetv1connect.NewWorkerServiceClient(p.Calls, "https://"+address)
 }
 
-func (p peers) warm(ctx context.Context, address, id string) error {
-	_, err := p.at(address).Warm(ctx, connect.NewRequest(&v1.WarmRequest{Id: id, Keys: p.keysOf(id)}))
+func (p peers) warm(ctx context.Context, address, id string, turn bool) error {
+	_, err := p.at(address).Warm(ctx, connect.NewRequest(&v1.WarmRequest{Id: id, Turn: turn, Keys: p.keysOf(id)}))
 	return peerError(ctx, err)
 }
 

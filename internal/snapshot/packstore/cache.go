@@ -223,10 +223,11 @@ func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
 	defer spanBuffers.Put(buffer)
 	err := ctx.Err()
 	for off := uint64(0); off < size && err == nil; off += maxSpan {
-		part := buffer[:min(maxSpan, size-off)]
+		part, done := buffer[:min(maxSpan, size-off)], page.AwaitTurn(ctx)
 		err = blob.RetryOn(ctx, s.packs.downloads, len(part), func(ctx context.Context) error {
 			return s.packs.store.ReadAt(ctx, key, part, int64(off))
 		})
+		done()
 		if err == nil {
 			err = s.packs.writeCache(key, part, off)
 		}
