@@ -55,8 +55,8 @@ import (
 // DefaultBandwidth is that of a node.
 const DefaultBandwidth = 100_000_000
 
-// defaultStageMemory holds the cuts of the hot actors of a full worker at once.
-func defaultStageMemory() int64 { return max(2<<30, int64(fair.Memory())/32) }
+// defaultStageMemory holds the cuts of the hot actors of a full worker at once, and on a small one the cut of a burst.
+func defaultStageMemory() int64 { return max(4<<30, int64(fair.Memory())/32) }
 
 // gcPercent keeps the garbage of a worker small. Its heap is
 // mostly large buffers without pointers, so collecting often costs little.
