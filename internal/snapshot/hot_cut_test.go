@@ -55,3 +55,30 @@ func TestASpoolOfCutsThatReplaceMostPagesStaysSmall(t *testing.T) {
 		}
 	}
 }
+
+func TestANewFollowerIsSentFewDeadPages(t *testing.T) {
+	const size = 2048
+	sent := map[bool]uint64{}
+	for _, replaced := range []bool{false, true} {
+		p, random := newPair(t), rand.New(rand.NewPCG(1, 2))
+		p.whole = true
+		var offer *Offer
+		for n := range uint64(5) {
+			for _, i := range random.Perm(size)[:size*2/5] {
+				p.write("m", uint64(i), 1, 2*n+5)
+			}
+			cut := p.cut()
+			cut.NewFollower = replaced && n == 4
+			var err error
+			offer, _, err = p.Spool(bg, cut, func(string) {})
+			must(t, err)
+			clear(p.pending)
+		}
+		p.deliver(offer)
+		must(t, differs(p.all.WithCache(p.cacheDir), offer.Manifest, p.now))
+		sent[replaced] = offer.size()
+	}
+	if sent[true] > sent[false]*3/4 {
+		t.Errorf("a new follower is sent %d bytes, of the %d that the old one would hold", sent[true], sent[false])
+	}
+}

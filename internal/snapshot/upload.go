@@ -41,6 +41,8 @@ type Cut struct {
 	Beside func(ctx context.Context, key string, pack []byte)
 	// Fed says that its receiver has been sent the spool, and so needs none of that one's packs.
 	Fed bool
+	// NewFollower says that all of the spool is about to be sent again, dead pages included.
+	NewFollower bool
 	// MakeRoom may be nil.
 	MakeRoom *MakeRoom
 }

@@ -151,7 +151,9 @@ func (in *saver) spoolCut(s *save.Step) (stats snapshot.Stats, err error) {
 		stats = s.Upload.Stats
 		offer, err = writer.SpoolUpload(ctx, s.Upload, d.Add)
 	} else {
-		offer, stats, err = writer.Spool(ctx, in.content(c), d.Add)
+		content, follower := in.content(c), in.feed.Progress()
+		content.NewFollower = follower.Address != "" && follower.Address != follower.Holder
+		offer, stats, err = writer.Spool(ctx, content, d.Add)
 	}
 	if errors.Is(err, packstore.ErrSpool) {
 		in.spool.refused.Store(new(time.Now()))
