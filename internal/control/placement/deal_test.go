@@ -268,6 +268,18 @@ func TestAFollowerIsToldOfItsBusiestActorsFirst(t *testing.T) {
 	}
 }
 
+func TestAHotActorThatRunsOnItsFollowerIsNamedTheNextAtOnce(t *testing.T) {
+	f := newFollowFleet(3, Config{})
+	a := f.runOn("w0")
+	a.hot = true
+	f.lasting()
+	successor := a.Follower
+	f.locate(a, f.nodes[successor].current)
+	if !f.FollowerLost() || !f.round(0)[successor].Urgent || f.FollowerLost() {
+		t.Error("its owner waits for the next round, or is told again and again")
+	}
+}
+
 // lasting returns what the workers are told once no follower changes any more.
 func (f slotFleet) lasting() map[string]*FollowList {
 	for range 100 {

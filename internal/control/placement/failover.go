@@ -14,9 +14,9 @@ type failovers struct {
 	s *Scheduler
 	// billed and near are [Config.BilledStore] and [Config.NearFollowers].
 	billed, near bool
-	// fed has the followers that were being sent cuts at the last round, and hotIsSlow says that one of a hot actor has since been reported slow.
+	// fed has the followers that were being sent cuts at the last round, and hotWaits says that a hot actor's has since been reported slow, or has taken it over.
 	fed       map[*node]bool
-	hotIsSlow bool
+	hotWaits bool
 	// byAddress caches the results of workerAt.
 	byAddress map[string]*node
 	// coverDebt is when all the silences that got standbys will have been forgiven.
@@ -72,6 +72,9 @@ func (fo *failovers) ran(a *actor, t *tenure) {
 		fo.drop(*c)
 	}
 	a.failover.cutWait, a.failover.bequeathed = cutWait{}, nil
+	if a.hot && a.Follower == t.node.Name { // Its first cut should not be on its way to a follower of chance.
+		fo.hotWaits = true
+	}
 }
 
 // hasStandby reports whether a worker has, or is making, a frozen copy.

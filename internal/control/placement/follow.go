@@ -223,7 +223,7 @@ func (fo *failovers) followerLost() bool {
 			return true
 		}
 	}
-	return fo.hotIsSlow
+	return fo.hotWaits
 }
 
 // A pacer interrupts a round of followers every few milliseconds. Anything may have changed after that.
@@ -261,7 +261,7 @@ func (fo *failovers) followers(work *pacer) Followers {
 		}
 	}
 	f := Followers{workers: fo.candidates(), actors: make([]followed, 0, len(all))}
-	fo.fed, fo.hotIsSlow = map[*node]bool{}, false
+	fo.fed, fo.hotWaits = map[*node]bool{}, false
 	// Where all are in one zone, the ranks' order is the same either way, and searches end sooner if the ideal is found.
 	near := fo.near || !slices.ContainsFunc(f.workers, func(w candidate) bool { return w.zone != f.workers[0].zone })
 	able := make(map[*node]bool, len(f.workers)) // One that is lost during a pause calls for another round.

@@ -22,7 +22,7 @@ type slowFollowers struct {
 // noteSlow takes the address that an actor's owner reports.
 func (fo *failovers) noteSlow(a *actor, address string) {
 	if a.hot && address != "" && address != a.failover.slow.reported {
-		fo.hotIsSlow = true
+		fo.hotWaits = true
 	}
 	a.failover.slow.reported = address
 }
