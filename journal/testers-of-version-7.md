@@ -45,7 +45,6 @@ A busy actor's checkpoint and suspension were slower in all three pairs, and wer
 
 - Durable gRPC through nginx missed its deadline in 5 of 44 calls under a rule, with deaths, and in none of 49 without the rule.
 - Two failovers took 64 and 80 s at a load above 200. Their repetitions took 46 and 16 s. With 8 MiB spare in the store, both releases lose the follower's cut.
-- On another maker's full service, a death just after a repeated generation lost the follower's cut twice in two runs. Four refusals gave it up after 11 s.
 - At such a load, a worker's restart just after a move once ended its lease, and the actor went back.
 - A panic in a goroutine that a call starts, as for descriptions, usage, exports and forks, still ends a controller. None is known.
 - Binding a secret at its first rule changes no stamp, so a recovery may unbind it.

@@ -7,6 +7,6 @@ Only an owner that runs deletes a replaced generation or an unfinished upload. T
 
 **Fix.** After such a refusal the follower retires the unnamed history, and deletes every pack of the actor that neither the head nor its cut reads. The pauses between its four tries double, since a generation stays for 3 s after it is replaced.
 
-**Cost.** A cut that is damaged, or that fits in no case, is given up after 7 s in place of 2. An earlier follower's cut may lose packs in that sweep.
+**Cost.** A cut that is damaged is given up after 7 s in place of 2. One that does not fit [now has its whole time](a-full-store-cost-a-cut-after-11-seconds.md). An earlier follower's cut may lose packs in that sweep.
 
 **Test.** `TestATakeoverMakesRoomOfWhatItsOwnerHasLeft`.

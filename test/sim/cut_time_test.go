@@ -42,6 +42,21 @@ func TestACutHasItsTimeWhateverItsActorDoesMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAFullStoreHasACutsWholeTimeToFindRoom(t *testing.T) {
+	for full, adoptions := range map[time.Duration]int{15 * time.Second: 1, 35 * time.Second: 1, time.Hour: 0} {
+		for seed := range *seeds / 30 {
+			s, owner, _ := streaming(seed)
+			s.Run(time.Second)
+			s.FullUntil, s.WarmTime = s.now+full, time.Minute
+			owner.Kill()
+			s.Run(55 * time.Second)
+			if s.Adoptions != adoptions || len(s.Running("a0")) != 1 || s.heads["a0"].unrun || len(s.Violations) > 0 {
+				t.Fatalf("seed %d: the store is full for %v: %d are adopted, and it runs on %v: %v", seed, full, s.Adoptions, s.Running("a0"), s.Violations)
+			}
+		}
+	}
+}
+
 func TestAFollowerThatStallsForMostOfItsCutsTimeKeepsItsCut(t *testing.T) {
 	for seed := range *seeds / 10 {
 		s, owner, holder := streaming(seed)

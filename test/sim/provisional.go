@@ -6,6 +6,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/format"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -92,6 +93,10 @@ func (t *task) upload(left time.Duration) {
 		t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload, which the store takes only from the owner.
 			if !ok || h.Owner.Node != t.Name || t.cuts[t.ID].Manifest != t.Cut.Manifest {
 				t.fail(errTimeout)
+				return
+			}
+			if t.sim.now < t.sim.FullUntil {
+				t.fail(blob.ErrFull)
 				return
 			}
 			s, stored := t.sim, t.Cut

@@ -41,6 +41,8 @@ type Sim struct {
 	RoundTime time.Duration
 	// SlowUploads is added to the time in which a follower stores its cut.
 	SlowUploads time.Duration
+	// FullUntil is when the store has room for that cut.
+	FullUntil time.Duration
 	// CutTime is what a last cut takes.
 	CutTime time.Duration
 	// Fails, if not nil, says which steps on instances and between workers fail.

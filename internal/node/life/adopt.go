@@ -13,8 +13,8 @@ import (
 // Beside an upload the head is read every watchEvery, for the cut's clock.
 const watchEvery = time.Second
 
-// uploadRefusals is how often an upload may find the cut damaged or the store full, before that is believed.
-// Each refusal doubles the pause, since the generation that the owner had just replaced may be deleted only after some seconds.
+// uploadRefusals is how often an upload may find the cut damaged, before that is believed. A full store is asked for as long as the cut has time,
+// since it frees history and dead bytes meanwhile. Each of the first refusals of either kind doubles the pause.
 const uploadRefusals = 4
 
 // An adoption is a Start or a Salvage in which the worker commits the provisional cut that it has as the actor's follower.
@@ -31,8 +31,9 @@ type adoption struct {
 	// salvages says that it is for a Salvage, and so runs nothing.
 	salvages bool
 	// clock has the time that the cut has left. If only this worker lacks the store, it stands still, and the leader evicts the adoption.
-	clock    *lease.CutClock
-	refusals int
+	clock *lease.CutClock
+	// refusals counts the uploads that found the cut damaged, and fulls those that found no room.
+	refusals, fulls int
 	// claimed is zero until the head is the worker's. Stored is the cut as its upload has left it.
 	claimed heads.Head
 	stored  heads.Provisional
@@ -125,7 +126,7 @@ func (a *adoption) claim(s Step) {
 
 // readAfterOutage reads the head after a step has failed. It reads until the store answers or the owner's lease lapses.
 func (a *adoption) readAfterOutage(owner heads.Owner, then func(Result)) {
-	a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter << (a.refusals % uploadRefusals)}, func(r Result) {
+	a.doAside(Step{Kind: Read, TakesOver: true, Delay: retryAfter << max(a.refusals%uploadRefusals, min(a.fulls, uploadRefusals-1))}, func(r Result) {
 		a.clock.Read(a.node.now, r.Err == nil)
 		if r.Err != nil && a.node.grants(owner.Lease) {
 			a.readAfterOutage(owner, then)
@@ -151,7 +152,9 @@ func (a *adoption) upload() {
 			a.commit()
 			return
 		}
-		if heads.IsDamage(r.Err) || errors.Is(r.Err, blob.ErrFull) {
+		if errors.Is(r.Err, blob.ErrFull) {
+			a.fulls++
+		} else if heads.IsDamage(r.Err) {
 			a.refusals++
 		}
 		a.retry(a.upload)
