@@ -75,13 +75,17 @@ func (t *Takeover) Ranked(ctx context.Context) context.Context {
 func (t *Takeover) large() bool { return t.bytes > hotMemory }
 
 // turn puts a small cut ahead of the loads that began with the standbys: it is less work than one of them, and its commit can then
-// overlap them. A large one gets half of the processors at most. With all, a neighbour's rebuild would wait for one at each of its many steps.
+// overlap them. Large ones have a few processors of their own, since a link that stands idle cannot make up for that later.
+// Beyond those they get what memory leaves of half. With all, a neighbour's rebuild would wait for one at each of its many steps.
 func (t *Takeover) turn() page.Turn {
 	if !t.large() {
 		return t.wave.decoders.after(-longestYield)
 	}
 	storer := t.wave.storers.after(t.delay)
 	return func(ctx context.Context) func() {
+		if t.wave.feeders.TryAcquire(1) {
+			return func() { t.wave.feeders.Release(1) }
+		}
 		own := storer(ctx)
 		shared := t.wave.decoders.after(storingDelay)(ctx)
 		return func() { shared(); own() }

@@ -69,10 +69,32 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 	})
 }
 
+// occupyFeeders returns once the next turn of a large upload would have to wait for a decoder.
+func occupyFeeders(w *Wave) {
+	for w.feeders.TryAcquire(1) {
+	}
+}
+
+func TestALargeUploadFeedsTheLinkWhileMemoryHasEveryDecoder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWave()
+		w.decoders = turns{Queue: edf.New(1), longest: time.Hour}
+		defer w.decoders.after(0)(t.Context())()
+		upload, began := w.NewTakeover(blob.Direct, 1<<30).Ranked(t.Context()), time.Now()
+		for range 100 {
+			page.AwaitProcessor(upload)()
+		}
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("it has waited for %v", waited)
+		}
+	})
+}
+
 func TestAnActorsMemoryGetsAProcessorBeforeATakeoversUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, order := NewWave(), make(chan string, 2)
 		w.decoders.Queue = edf.New(1)
+		occupyFeeders(w)
 		busy := w.decoders.after(0)(t.Context())
 		work := func(ctx context.Context, name string) {
 			defer page.AwaitProcessor(ctx)()
@@ -92,6 +114,7 @@ func TestASmallUploadWaitsNeitherForMemoryNorForALargeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, order := NewWave(), make(chan string, 64)
 		w.decoders = turns{Queue: edf.New(1), longest: time.Hour}
+		occupyFeeders(w)
 		busy := w.decoders.after(0)(t.Context())
 		work := func(ctx context.Context, name string) {
 			defer page.AwaitProcessor(ctx)()

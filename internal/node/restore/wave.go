@@ -40,6 +40,8 @@ type Wave struct {
 	arrivals        arrivals
 	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames.
 	takeovers, storers turns
+	// feeders has the processors that large uploads may use whatever else waits.
+	feeders *semaphore.Weighted
 	// onDemand has the places of busy actors that are loaded on demand.
 	onDemand *semaphore.Weighted
 	// failed has the IDs of the actors whose last load on demand failed.
@@ -54,7 +56,8 @@ func NewWave() *Wave {
 		onDemand:  semaphore.NewWeighted(maxOnDemand),
 		turns:     turns{Queue: edf.New(max(fewestTurns, processors))},
 		takeovers: turns{Queue: edf.New(1)},
-		storers:   turns{Queue: edf.New(max(2, processors/2)), longest: longestDecoding},
+		feeders:   semaphore.NewWeighted(int64(max(1, processors/4))),
+		storers:   turns{Queue: edf.New(max(1, processors/4)), longest: longestDecoding},
 		decoders:  turns{Queue: edf.New(max(2, processors-1)), longest: longestDecoding},
 	}
 }
