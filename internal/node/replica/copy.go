@@ -24,8 +24,8 @@ import (
 const (
 	// warmFor is how long a copy waits for an actor that is neither here nor suspended.
 	warmFor = 2 * time.Minute
-	// The copies of suspended actors are fetched one at a time, with suspendedWidth requests at once, as a resume may soon follow. A followed actor's makes keptWidth, and its mirror mirrorWidth.
-	suspendedWidth, keptWidth, mirrorWidth = 8, 4, 2
+	// Copies are fetched one at a time, with fetchWidth requests at once, as a resume or a death may soon follow. A mirror makes mirrorWidth.
+	fetchWidth, mirrorWidth = 8, 2
 )
 
 // A purpose says why a copy is kept.
@@ -56,6 +56,8 @@ type Copy struct {
 	mirror mirror
 	// adopting is the last epoch of which a cut has begun to be stored. That instance is over, so its late offers replace nothing.
 	adopting atomic.Uint64
+	// early is nil unless its cut's upload has begun with a standby, and nobody has asked for that.
+	early atomic.Pointer[earlyUpload]
 
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
 	cache    *snapshot.Cache
@@ -295,7 +297,7 @@ func (c *Copy) TopUp(ctx context.Context, saved *packstore.Generation) {
 // Keep fetches, in the background, the copy of an actor that has just been suspended here.
 func (s *Set) Keep(id string) {
 	c := s.copyOf(id)
-	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, suspendedWidth), s.Wave.Yielder())))
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, fetchWidth), s.Wave.Yielder())))
 	s.mu.Lock()
 	c.stopKeeping = cancel
 	s.mu.Unlock()

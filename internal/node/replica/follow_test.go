@@ -69,3 +69,20 @@ func TestBusyActorsKeepNoIdleOneFromItsCopyForLong(t *testing.T) {
 		}
 	})
 }
+
+func TestAFetchUnderWayLeavesTheLinkToARebuild(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		p := newFedPair(t, dir)
+		rebuilt := p.follower.Wave.Hurry()
+		go func() { _, _ = p.follower.follow("a", (*snapshot.Cache).Follow) }()
+		time.Sleep(time.Second)
+		const ofTheManifest = 1
+		if reads := p.reads.packs.Load(); reads > ofTheManifest {
+			t.Errorf("it has made %d requests beside a rebuild", reads)
+		}
+		rebuilt()
+		time.Sleep(time.Second)
+		p.wantCopy()
+	})
+}
