@@ -36,7 +36,7 @@ func (w *Writer) tryRoom(ctx context.Context, base *baseline, u *Upload) error {
 	for i := range keys {
 		keys[i] = w.newKey(false, false)
 		puts.Go(func() error {
-			return blob.RetryOn(ctx, w.repo.Packs.Uploads(), grace, func(ctx context.Context) error {
+			return blob.RetryOn(blob.Immutable(ctx), w.repo.Packs.Uploads(), grace, func(ctx context.Context) error {
 				_, err := w.repo.store.Put(ctx, keys[i], filler(), blob.Condition{})
 				return err
 			})

@@ -58,13 +58,10 @@ func (t *Takeover) Enter(ctx context.Context, size int) (time.Duration, func(blo
 }
 
 // Ranked gives the work on the cut's frames its turns at the processors. It is encoded ahead of all routine cuts.
-// The store's nodes code a large one, which spares the worker over half of what it would send.
+// The store's nodes code its packs, which spares the worker over half of what it would send.
 func (t *Takeover) Ranked(ctx context.Context) context.Context {
 	turn := t.turn()
-	if t.large() {
-		ctx = blob.Spread(ctx)
-	}
-	ctx = edf.WithDue(ctx, func() time.Time { return time.Time{} })
+	ctx = edf.WithDue(blob.Spread(ctx), func() time.Time { return time.Time{} })
 	return page.WithProcessors(ctx, func(ctx context.Context) func() {
 		began := time.Now()
 		defer func() { t.forProcessors.Add(int64(time.Since(began))) }()
@@ -72,13 +69,11 @@ func (t *Takeover) Ranked(ctx context.Context) context.Context {
 	})
 }
 
-func (t *Takeover) large() bool { return t.bytes > hotMemory }
-
 // turn puts a small cut ahead of the loads that began with the standbys: it is less work than one of them, and its commit can then
 // overlap them. Large ones have a few processors of their own, since a link that stands idle cannot make up for that later.
 // Beyond those they get what memory leaves of half. With all, a neighbour's rebuild would wait for one at each of its many steps.
 func (t *Takeover) turn() page.Turn {
-	if !t.large() {
+	if t.bytes <= hotMemory {
 		return t.wave.decoders.after(-longestYield)
 	}
 	storer := t.wave.storers.after(t.delay)
@@ -92,10 +87,10 @@ func (t *Takeover) turn() page.Turn {
 	}
 }
 
-// LogValue says what the upload has waited for: in all for processors and for room on the link, and on average for the store's answer.
+// LogValue says what the upload has waited for: in all for processors and for room on the link, and on average for the answer to each of its puts.
 func (t *Takeover) LogValue() slog.Value {
 	span := func(name string, nanoseconds int64) slog.Attr {
 		return slog.Duration(name, time.Duration(nanoseconds).Round(time.Millisecond))
 	}
-	return slog.GroupValue(span("processors", t.forProcessors.Load()), span("link", t.forLink.Load()), span("put", t.forStore.Load()/max(1, t.puts.Load())))
+	return slog.GroupValue(span("processors", t.forProcessors.Load()), span("link", t.forLink.Load()), span("put", t.forStore.Load()/max(1, t.puts.Load())), slog.Int64("puts", t.puts.Load()))
 }

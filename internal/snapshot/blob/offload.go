@@ -1,9 +1,7 @@
 package blob
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -74,15 +72,4 @@ func (o *offload) judgeLocked(now time.Time, rate float64) {
 	case rate < offloadBelow:
 		o.on, o.before = true, rate
 	}
-}
-
-// A spread is the uploads under one result of [Spread]. Stalled says that the last node to be given one did not answer in time.
-type spread struct{ stalled atomic.Bool }
-
-type spreadKey struct{}
-
-// Spread has nodes code the objects that are put under the result, for as long as they answer. It is for one client's rare rush
-// of gigabytes, which its own link and processors bound, while the store has many of both. See journal/takeover-upload.md.
-func Spread(ctx context.Context) context.Context {
-	return context.WithValue(ctx, spreadKey{}, new(spread))
 }

@@ -137,6 +137,9 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Conditio
 			return etag, err
 		}
 	}
+	if s := spreadOf(ctx); s != nil && cond.ETag == "" && !cond.Absent && ctx.Value(immutableKey{}) != nil {
+		return b.putSpread(ctx, s, key, data, cond)
+	}
 	return tagOf(b.put(ctx, b.pick(key, nil), key, data, cond))
 }
 

@@ -156,7 +156,7 @@ func (u *upload) store(ctx context.Context, data []byte) (receipts []string, _ e
 	if u.layout.Code.IsCopies() {
 		return u.scatter(ctx, data)
 	}
-	if s, ok := ctx.Value(spreadKey{}).(*spread); ok && !s.stalled.Load() {
+	if s := spreadOf(ctx); s != nil && !s.stalled.Load() {
 		limited, cancel := context.WithTimeout(ctx, attemptTime) // A node knows no spares, and waits for a holder that has died.
 		defer cancel()
 		receipts, _ = u.sendWhole(limited, data)
