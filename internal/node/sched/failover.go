@@ -13,9 +13,10 @@ func (p *Plan) FailingOver(now time.Time, change int) {
 	p.failovers += change
 }
 
-// givesWay reports whether an actor's routine work yields to failovers at present.
+// givesWay reports whether an actor's routine work yields to failovers at present. One whose last cuts may have died with its follower does not.
 func (p *Plan) givesWay(now time.Time, a *Actor) bool {
-	return p.failovers > 0 && a.Sooner && a.streams() && !a.first && !a.Lags(now)
+	exposed := a.first || a.ahead && a.unsent || a.Lags(now)
+	return p.failovers > 0 && a.Sooner && a.streams() && !exposed
 }
 
 // cutFrom returns when a cut that has a deadline may begin. The less an actor does, the longer that waits. A heavy cut costs a failover most.

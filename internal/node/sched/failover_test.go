@@ -28,6 +28,15 @@ func TestCutsComeBackAtTheEndOfAFailover(t *testing.T) {
 	b.expect(0, hot)
 }
 
+func TestAnActorThatHasLostItsFollowersCutsGivesWayToNoFailover(t *testing.T) {
+	b := newBench(t)
+	exposed, _ := b.rewriter(300e6), b.rewriter(2e6)
+	b.now = b.now.Add(2 * aim)
+	b.plan.FailingOver(b.now, 1)
+	b.plan.Replaced(b.now, exposed)
+	b.expect(aim/2, exposed)
+}
+
 func TestCommitsAndCompactionGiveWayToAFailoverForABoundedTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		bytes        uint64

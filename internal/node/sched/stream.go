@@ -36,6 +36,8 @@ type stream struct {
 	sentAt, lagged time.Time
 	// delivered is the bytes that the follower has taken since the last capture.
 	delivered uint64
+	// unsent says that its follower is new, and has been sent no cut.
+	unsent bool
 
 	// committed is the last instant that the store is known to hold.
 	committed time.Time
@@ -81,10 +83,14 @@ func (p *Plan) RankCommit(now time.Time, a *Actor, t *Transfer, awaited bool) {
 func (p *Plan) Followed(a *Actor, followed bool) { a.followed = followed }
 
 // Replaced says that an actor has another follower, which has not lagged yet.
-func (p *Plan) Replaced(now time.Time, a *Actor) { a.sentAt, a.lagged = now, time.Time{} }
+func (p *Plan) Replaced(now time.Time, a *Actor) {
+	a.sentAt, a.lagged, a.unsent = now, time.Time{}, true
+}
 
 // Delivering says that the follower is being sent a cut. No further one is taken for it before Delivered.
-func (p *Plan) Delivering(now time.Time, a *Actor) { a.delivering, a.sentAt = a.delivering+1, now }
+func (p *Plan) Delivering(now time.Time, a *Actor) {
+	a.delivering, a.sentAt, a.unsent = a.delivering+1, now, false
+}
 
 // Sent counts a pack that the follower has taken. One that takes streamRate does not lag, however much it has to be sent.
 func (p *Plan) Sent(now time.Time, a *Actor, bytes uint64) {

@@ -106,7 +106,11 @@ func (d *Delivery) enter(size int64) (leave func(error), _ error) {
 	}
 	defer d.queuing.Release(1)
 	d.sent += size
-	return d.to.route.enter(d.ctx, sched.RankOf(uint64(d.sent)), size)
+	rank := sched.RankOf(uint64(d.sent))
+	if rank == sched.Small { // Only other small packs for this follower can hold it up.
+		defer d.doubtIfSilent().Stop()
+	}
+	return d.to.route.enter(d.ctx, rank, size)
 }
 
 // doubtIfSilent stops the follower's last cut from counting, unless the timer is stopped soon. A call to a dead host fails only much later.

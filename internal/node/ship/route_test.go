@@ -143,3 +143,17 @@ func TestAFollowerIsBlamedOnlyIfAnotherDoesBetter(t *testing.T) {
 		})
 	}
 }
+
+func TestACutStopsCountingWhileTheNextWaitsBehindACallToADeadHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Sender{Bulk: &http.Client{Transport: deadHost{}}}
+		feedTo(s, "dead").Begin(t.Context(), nil).Add(strconv.Itoa(blob.UsualPack))
+		synctest.Wait()
+		f := feedTo(s, "dead")
+		f.noteTaken(f.to(), 20, time.Now())
+		f.Begin(t.Context(), nil).Add("1")
+		if time.Sleep(heldFor + time.Millisecond); !f.Progress().At.IsZero() {
+			t.Error("it still counts")
+		}
+	})
+}
