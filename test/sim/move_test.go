@@ -106,6 +106,28 @@ func TestADrainDoesNotSwampItsTarget(t *testing.T) {
 	}
 }
 
+func TestADrainMovesItsHotActorsFirst(t *testing.T) {
+	s := cluster(1, 1, 0)
+	s.Hot = func(id string) bool { return id == "a9" }
+	for i := range 40 {
+		s.Create(fmt.Sprint("a", i), "w1")
+	}
+	s.AddWorker()
+	s.Run(time.Minute)
+	var begun []string
+	s.Fails = func(_ *Worker, step *life.Step) bool {
+		if step.Kind == life.Warm && !slices.Contains(begun, step.ID) {
+			begun = append(begun, step.ID)
+		}
+		return false
+	}
+	s.Do(func(sc *placement.Scheduler) { sc.Cordon("w1", true) })
+	s.Run(10 * time.Second)
+	if at := slices.Index(begun, "a9"); at < 0 || at >= 8 {
+		t.Fatalf("the moves began in the order %v", begun)
+	}
+}
+
 func TestADrainAvoidsAWorkerThatFailedARestore(t *testing.T) {
 	s := cluster(1, 2, 40)
 	faulty := s.AddWorker()

@@ -324,9 +324,16 @@ func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
 	s.tickLeases()
 }
 
+// touchAll begins with the hot actors that are to leave their worker. Their moves take longest, and until then their cuts fill the link that the others need.
 func (s *Scheduler) touchAll(sets ...actorSet) {
 	for _, set := range sets {
-		for _, a := range set.sorted() {
+		sorted := set.sorted()
+		for _, a := range sorted {
+			if a.hot && a.at != nil && a.at.node.shedding(a) {
+				s.touch(a)
+			}
+		}
+		for _, a := range sorted {
 			s.touch(a)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/save"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/node/ship"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -37,6 +38,9 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 		content.Name, content.Beside, content.Defer = s.Label, beside, from.last == nil && beside == nil
 		backlog, _ := writer.Backlog()
 		ctx = in.client().Captured(from.ctx, sizeOf(content.Changes)+backlog.StoredBytes)
+		if from.last != nil && from.target != nil {
+			ctx = sched.InBlackout(ctx)
+		}
 		store = func(ctx context.Context) (*snapshot.Upload, error) { return writer.Upload(ctx, content) }
 	} else {
 		hasty := s.Job != nil && s.Job.Purpose > save.Routine
