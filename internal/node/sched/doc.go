@@ -88,9 +88,10 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     runs for every 16 processors, the oldest first, and holds up only cuts of about its size. A capture counts half after
 //     0.7 s, and not at all after 10. The turn ends once three quarters of the cut have reached the follower, or 10 s after
 //     the capture. Routine commits from the spool and compaction get the compressors last.
-//   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, and up to 5 s if it
-//     idles or the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is congested, and so does
-//     compaction. Those that have begun send one pack at a time.
+//   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, until its interval
+//     is up if it idles, and 5 s if the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is
+//     congested, and so does compaction. Those that have begun send one pack at a time. An actor gives no way while its newest
+//     cut is on no other machine for want of a follower.
 //   - What about the way to a follower? Each has its own window, in which cuts of up to 4 MiB go first and larger ones take
 //     turns. While a spooled cut of over 16 MiB waits for the link, routine commits and compaction send one pack at a time.
 //     A follower lags once it has refused a cut, or has fallen 3 s behind a pace of 40 MB/s.

@@ -19,7 +19,8 @@ func (p *Plan) givesWay(now time.Time, a *Actor) bool {
 	return p.failovers > 0 && a.Sooner && a.streams() && !exposed
 }
 
-// cutFrom returns when a cut that has a deadline may begin. The less an actor does, the longer that waits. A heavy cut costs a failover most.
+// cutFrom returns when a cut that has a deadline may begin. A heavy one costs a failover most.
+// A light one waits the longer, the less its actor does, but stays within that actor's interval.
 func (p *Plan) cutFrom(now time.Time, a *Actor) time.Time {
 	switch {
 	case !p.givesWay(now, a) || a.asked || a.urged:
@@ -27,7 +28,8 @@ func (p *Plan) cutFrom(now time.Time, a *Actor) time.Time {
 	case a.heavy():
 		return a.deadline.Add(patience)
 	}
-	return a.deadline.Add(min(2*a.deserved(), patience))
+	left := a.saved.Add(a.within(a.Interval)).Sub(a.deadline)
+	return a.deadline.Add(max(0, min(2*a.deserved(), left)))
 }
 
 // commitsYieldFrom returns since when an actor's routine commits give way to failovers, or zero if they do not.

@@ -14,9 +14,10 @@ func TestRoutineCutsGiveWayToAFailoverForABoundedTime(t *testing.T) {
 	b.plan.Ask(asks)
 	b.expect(2*aim, asks)
 	b.expect(aim, works)
-	b.expect(4 * time.Second)
-	b.expect(time.Second, hot)
+	b.expect(2 * time.Second)
 	b.expect(time.Second, idles)
+	b.expect(time.Second)
+	b.expect(time.Second, hot)
 }
 
 func TestCutsComeBackAtTheEndOfAFailover(t *testing.T) {
