@@ -124,7 +124,11 @@ func (s *Cache) FollowOffer(ctx context.Context, limit func(recent uint64) uint6
 		s.followed = base
 	}
 	s.mu.Unlock()
-	return s.packs.Follow(ctx, base, limit)
+	size, fetched, err := s.packs.Follow(ctx, base, limit)
+	if ctx.Err() != nil { // The next call goes on with it.
+		s.tell(format.Ref{})
+	}
+	return size, fetched, err
 }
 
 // tell reports whether an offer's base is news.

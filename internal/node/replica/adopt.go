@@ -112,10 +112,20 @@ func (s *Set) TakeOffer(id string, o *snapshot.Offer) (missing []string, _ error
 	if !o.Held().Continues(before.Held()) {
 		chans.Signal(s.newlyHeld)
 	}
+	s.endHold(c)
 	if s.noteOffer(c) {
 		s.noteFetched(c, mirrorLag)
 	}
 	return nil, nil
+}
+
+// endHold has a copy followed again whose owner has offered a further cut, so that the alarm was false. A hold from the last cutHold may be later than that offer.
+func (s *Set) endHold(c *Copy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(c.held) >= cutHold {
+		c.held = time.Time{}
+	}
 }
 
 // Held returns, by actor, each provisional cut that the set has.

@@ -68,3 +68,19 @@ func TestAFalseAlarmLeavesNoPacksAndStopsNoCuts(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyIsFetchedOnSoonAfterAFalseAlarm(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		p := newPairWithACut(t, dir)
+		if !p.follower.Provisional(p.owner.Head()).Exists() {
+			t.Fatal("a standby finds no cut")
+		}
+		time.Sleep(2 * followSoonest) // Its first look comes meanwhile.
+		p.deliver(1 << 20)
+		time.Sleep(3 * followSoonest)
+		if p.reads.packs.Load() == 0 || p.reads.heads.Load() == 0 {
+			t.Error("the follower has fetched nothing of the actor's generation")
+		}
+	})
+}

@@ -153,12 +153,12 @@ func (s *Set) look(a *followed) {
 // An update is [snapshot.Cache.Follow] or [snapshot.Cache.FollowOffer].
 type update func(_ *snapshot.Cache, _ context.Context, limit func(recent uint64) uint64) (size, fetched uint64, _ error)
 
-// follow brings one copy up to date, unless its actor is here. One that a hot actor feeds counts as far behind, since it grows as fast.
+// follow brings one copy up to date, unless its actor is here or about to be. One that a hot actor feeds counts as far behind, since it grows as fast.
 func (s *Set) follow(id string, update update) (fetched uint64, _ error) {
 	s.mu.Lock()
 	if c := s.copies[id]; s.here[id] || c != nil && time.Since(c.held) < claimHold {
 		s.mu.Unlock()
-		return 0, nil
+		return 0, errTakingOver
 	}
 	if s.copies[id] == nil {
 		s.copyOfLocked(id).claim.Reserve(capacity.Idle, 0)
