@@ -70,8 +70,8 @@ func (t *Takeover) Ranked(ctx context.Context) context.Context {
 }
 
 // turn puts a small cut ahead of the loads that began with the standbys: it is less work than one of them, and its commit can then
-// overlap them. Large ones have a few processors of their own, since a link that stands idle cannot make up for that later.
-// Beyond those they get what memory leaves of half. With all, a neighbour's rebuild would wait for one at each of its many steps.
+// overlap them. Large ones go ahead too with a quarter of the processors, since a link that stands idle cannot make up for that later.
+// They get another quarter if memory leaves it. With all, a neighbour's rebuild would wait for one at each of its many steps.
 func (t *Takeover) turn() page.Turn {
 	if t.bytes <= hotMemory {
 		return t.wave.decoders.after(-longestYield)
@@ -79,7 +79,8 @@ func (t *Takeover) turn() page.Turn {
 	storer := t.wave.storers.after(t.delay)
 	return func(ctx context.Context) func() {
 		if t.wave.feeders.TryAcquire(1) {
-			return func() { t.wave.feeders.Release(1) }
+			shared := t.wave.decoders.after(-longestYield)(ctx)
+			return func() { shared(); t.wave.feeders.Release(1) }
 		}
 		own := storer(ctx)
 		shared := t.wave.decoders.after(storingDelay)(ctx)

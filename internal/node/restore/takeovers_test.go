@@ -69,23 +69,27 @@ func TestSmallTakeoversGoFirstAndWasteNoBandwidth(t *testing.T) {
 	})
 }
 
-// occupyFeeders returns once the next turn of a large upload would have to wait for a decoder.
+// occupyFeeders stands for the turns that large uploads get ahead of memory.
 func occupyFeeders(w *Wave) {
 	for w.feeders.TryAcquire(1) {
 	}
 }
 
-func TestALargeUploadFeedsTheLinkWhileMemoryHasEveryDecoder(t *testing.T) {
+func TestALargeUploadFeedsTheLinkWhileMemoryIsLoaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := NewWave()
+		w, order := NewWave(), make(chan string, 2)
 		w.decoders = turns{Queue: edf.New(1), longest: time.Hour}
-		defer w.decoders.after(0)(t.Context())()
-		upload, began := w.NewTakeover(blob.Direct, 1<<30).Ranked(t.Context()), time.Now()
-		for range 100 {
-			page.AwaitProcessor(upload)()
+		busy := w.decoders.after(0)(t.Context())
+		work := func(ctx context.Context, name string) {
+			defer page.AwaitProcessor(ctx)()
+			order <- name
 		}
-		if waited := time.Since(began); waited > 0 {
-			t.Errorf("it has waited for %v", waited)
+		go work(w.ranked(memoryDelay(hotMemory))(t.Context()), "memory")
+		time.Sleep(time.Second)
+		go work(w.NewTakeover(blob.Direct, 1<<30).Ranked(t.Context()), "upload")
+		synctest.Wait()
+		if busy(); <-order != "upload" {
+			t.Error("the link stands idle behind memory")
 		}
 	})
 }

@@ -40,7 +40,7 @@ type Wave struct {
 	arrivals        arrivals
 	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames.
 	takeovers, storers turns
-	// feeders has the processors that large uploads may use whatever else waits.
+	// feeders has the processors that large uploads get ahead of memory.
 	feeders *semaphore.Weighted
 	// onDemand has the places of busy actors that are loaded on demand.
 	onDemand *semaphore.Weighted
