@@ -52,7 +52,8 @@ func (s *Cache) upload(ctx context.Context, h heads.Head, p heads.Provisional, u
 	return w.store(ctx, base, p.Generation, from.since(base, emptied, cut), func(packer *packer) (*draft, error) {
 		packer.uploads.SetLimit(takeoverUploads)
 		d := from.draft(format.Index{})
-		_, err := d.empty(packer, emptied, w.deadPercent(packer))
+		// The link bounds a takeover, so it sends fewer dead pages than a checkpoint. See journal/takeover-upload.md.
+		_, err := d.empty(packer, emptied, w.deadPercent(packer)/2)
 		return d, err
 	})
 }

@@ -183,7 +183,7 @@ func TestATakeoverStoresDeadPagesOnlyInFramesThatAreMostlyLive(t *testing.T) {
 		deadQuarters uint64
 		room         blob.Room
 		merged       bool
-	}{{1, blob.Short, true}, {3, 0, true}, {1, 0, false}} {
+	}{{1, blob.Short, true}, {3, 0, true}, {2, 0, true}, {1, 0, false}} {
 		p := newPair(t)
 		p.whole = true
 		p.write("m", 0, 400, 3)
