@@ -171,6 +171,7 @@ func (d *delivery) write(w io.Writer, mayCommit func() error) error {
 	stages, undo, commit := new(strings.Builder), new(strings.Builder), new(strings.Builder)
 	begun := operand(path.Join(d.scripts(), names.CopyBegun))
 	fmt.Fprintln(undo, restFunction+"trap '' HUP INT TERM PIPE; [ -e", begun, "] || rest() { :; }")
+	fmt.Fprintln(commit, "read -r _") // It awaits the end of the input, from which on the worker looks after a copy that has no caller.
 	fmt.Fprintln(commit, restFunction+"trap '' HUP INT TERM PIPE; : >"+begun, "|| exit")
 	for _, dir := range slices.Sorted(maps.Keys(d.moves)) {
 		fmt.Fprint(stages, "./", path.Join(dir, d.stage), "\x00")

@@ -21,8 +21,10 @@ A `cp` that is killed, interrupted twice or cut off leaves its renames behind. B
 | Hold later commands back until the copy ends | A stalled `mv` of the actor's would block them all |
 | Kill the copy, and finish it | A reader that is only reconnecting looks like one that has gone, and would get an error |
 
-**Cost.** While a copy has no reader, each start waits for one more short process.
+A tester then held the actor's `tar` back: a copy that had not begun was left alone, and renamed later. Such a one is now killed and discarded, if its input has ended. The script renames nothing before that end, so an upload whose reader is only reconnecting is left alone.
+
+**Cost.** A copy whose reader reconnects between the end of its input and its first rename fails, if another command starts just then. While a copy has all its input and no reader, each start waits for one more short process.
 
 **Limit.** A connection that is silently cut counts as a reader until it times out. Writes by the actor's program are ordered against no copy.
 
-**Test.** `TestACopyWhoseCallerIsKilledOverwritesNoLaterWrite`.
+**Tests.** `TestACopyWhoseCallerIsKilledOverwritesNoLaterWrite` and `TestACopyWhoseCallerIsKilledBeforeItsRenamesIsCalledOff`.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -93,5 +94,29 @@ func TestACopyWhoseCallerIsKilledOverwritesNoLaterWrite(t *testing.T) {
 	c.sh("echo later | tee tree/b/f tree/c/f; touch go; while find . -name '.stet*' 2>/dev/null | grep .; do sleep 0.05; done")
 	if seen := c.sh("cat tree/a/f tree/b/f tree/c/f"); seen != "new\nlater\nlater\n" {
 		t.Errorf("the files have %q", seen)
+	}
+}
+
+// The actor's own tar has the whole stream, and waits for the file "go".
+func TestACopyWhoseCallerIsKilledBeforeItsRenamesIsCalledOff(t *testing.T) {
+	t.Parallel()
+	const stallingTar = `#!/bin/sh
+cat >/app/stream; touch /app/stalled
+until [ -e /app/go ]; do sleep 0.05; done
+PATH=/usr/bin:/bin exec tar "$@" </app/stream`
+	c := newStalledCopy(t)
+	c.Run("exec", "a", "--", "sh", "-ec", `rm bin/mv; echo "$0" >bin/tar; chmod +x bin/tar`, stallingTar)
+	copying := c.begin()
+	must(t, copying.Process.Kill())
+	_ = copying.Wait()
+	c.Eventually(func() error { // The worker has yet to hear that the caller has gone.
+		if c.sh(":"); c.id() != "" {
+			return errors.New("the copy still runs")
+		}
+		return nil
+	})
+	c.sh("touch go")
+	if seen := c.sh(showTree); seen != "tree/a/f:old\ntree/b/f:old\ntree/c/f:old\n" {
+		t.Errorf("it leaves:\n%s", seen)
 	}
 }

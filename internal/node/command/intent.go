@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -116,20 +117,26 @@ func (c *Command) killHalfDone() error {
 	return nil
 }
 
-// overtakeCopies makes the renames that are left of each copy whose caller has gone. None can then overwrite what next writes.
+// overtakeCopies sees to each copy that could go on without its caller, which has gone. It makes the renames that are left,
+// and kills a copy that has not begun them. None can then overwrite what next writes.
 func (s *Set) overtakeCopies(next Spec) {
 	for _, c := range s.List() {
-		if c.ID == next.ID || c.Serves(next.Request) || !c.mayBeHalfDone() || !fileop.FinishesCopy(c.Intent.Args) || c.isRead() {
+		if c.ID == next.ID || c.Serves(next.Request) || !c.mayBeHalfDone() || !fileop.FinishesCopy(c.Intent.Args) || !c.isLeftAlone() {
 			continue
 		}
-		if err := s.Finish(s.ctx, c.finisher(names.Beside)); err != nil && s.ctx.Err() == nil {
+		err := s.Finish(s.ctx, c.finisher(names.Beside))
+		if errors.Is(err, syscall.ENOENT) {
+			err = c.killHalfDone()
+		}
+		if err != nil && s.ctx.Err() == nil {
 			slog.Warn("cannot finish a copy whose caller has gone", "command", c.ID, "error", err)
 		}
 	}
 }
 
-func (c *Command) isRead() bool {
+// isLeftAlone reports whether the command has all its input, and no reader. A copy renames nothing before the end of its input.
+func (c *Command) isLeftAlone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.readers > 0
+	return c.readers == 0 && c.now.InputEnded
 }

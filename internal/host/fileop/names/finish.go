@@ -6,6 +6,6 @@ const (
 	AfterRestart = "+"
 	// AfterKill says that it has just been killed, and that nobody has been told so.
 	AfterKill = "="
-	// Beside says that it is a copy which still runs. Only its renames are made, and only if it has begun them.
+	// Beside says that it is a copy which still runs. Only its renames are made. The result is ENOENT unless it has begun them.
 	Beside = "?"
 )

@@ -103,7 +103,7 @@ func (p interrupted) finishMany() (err error) {
 func (p interrupted) finishCopy(record string) (err error) {
 	stages := readRecord(record + "/" + names.CopyStages)
 	if p.last {
-		err = renameStaged(record, stages)
+		err = unlessGone(renameStaged(record, stages))
 	}
 	for _, stage := range stages {
 		err = cmp.Or(err, removeEntry(atWorkingDir, stage, 0))
@@ -114,7 +114,7 @@ func (p interrupted) finishCopy(record string) (err error) {
 // renameStaged makes the rest of a copy's renames, if it has begun those. The copy's own processes may be making them too.
 func renameStaged(record string, stages []string) (err error) {
 	if _, notBegun := find(syscall.Lstat, record+"/"+names.CopyBegun); notBegun != nil {
-		return nil //nolint:nilerr // The copy has changed nothing, or everything.
+		return syscall.ENOENT // The copy has changed nothing, or everything.
 	}
 	for _, stage := range stages {
 		err = cmp.Or(err, emptyStage(stage))
