@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -113,6 +114,26 @@ func TestASaturatedWorkerWithLateCutsShedsOnlyToIdleOnes(t *testing.T) {
 		if checkSettled(t, s, 1); epochs(s)-before != c.moves || s.Failovers > 0 {
 			t.Errorf("%s: %d moves", name, epochs(s)-before)
 		}
+	}
+}
+
+func TestACrowdedWorkerWithLateCutsShedsBusyActorsButNoHotOne(t *testing.T) {
+	s := saved(1, 3, 3)
+	crowded := s.Workers[0]
+	for i := range 40 {
+		s.Create(fmt.Sprint("b", i), crowded.Name)
+	}
+	s.Run(10 * time.Second)
+	hot := crowded.Actors()[:3]
+	s.Working = func(string) bool { return true }
+	s.Hot = func(id string) bool { return slices.Contains(hot, id) }
+	s.Behind = func(w *Worker, _ string) bool { return w == crowded }
+	reportAll(s)
+	s.Run(time.Hour)
+	left := crowded.Actors()
+	// A step is eight actors, and the mean is 14.
+	if checkSettled(t, s, 1); len(left) != 30 || !slices.Equal(left[:3], hot) {
+		t.Errorf("it keeps %v", left)
 	}
 }
 

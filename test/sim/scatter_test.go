@@ -17,8 +17,8 @@ type deathRun struct {
 	// follower has each actor's, since the time in since.
 	follower map[string]string
 	since    map[string]time.Duration
-	// These count the changes of busy actors' followers: those that still worked, and the others.
-	needless, forced int
+	// These count the changes of busy actors' followers: for one that is gone or runs the actor, back into the owner's zone on S3, and the rest.
+	forced, homeward, needless int
 	// idle counts all changes of the other actors' followers.
 	idle int
 }
@@ -43,8 +43,11 @@ func newDeathRun(seed uint64, workers int, asS3 bool) *deathRun {
 	}
 	s.Run(5 * time.Second)
 	r := &deathRun{Sim: saveAll(populate(s, workers, workers*42/5)), since: map[string]time.Duration{}}
+	for _, w := range s.Workers {
+		w.Memory = 32 * ActorMemory
+	}
 	r.follow(time.Minute)
-	r.needless, r.forced, r.idle = 0, 0, 0
+	r.needless, r.forced, r.homeward, r.idle = 0, 0, 0, 0
 	return r
 }
 
@@ -67,9 +70,17 @@ func (r *deathRun) follow(d time.Duration) {
 		for _, id := range slices.Sorted(maps.Keys(named)) {
 			on, was := r.Running(id), r.byName[r.follower[id]]
 			if named[id] != r.follower[id] {
-				r.since[id], r.idle = r.now, r.idle+count(!r.Working(id))
-				works := was != nil && was.Up() && !slices.Contains(on, was.Name)
-				r.needless, r.forced = r.needless+count(r.Working(id) && works), r.forced+count(r.Working(id) && !works)
+				r.since[id] = r.now
+				switch {
+				case !r.Working(id):
+					r.idle++
+				case was == nil || !was.Up() || len(on) != 1 || on[0] == was.Name:
+					r.forced++
+				case r.AsS3 && was.Zone != r.byName[on[0]].Zone && r.byName[named[id]].Zone == r.byName[on[0]].Zone:
+					r.homeward++
+				default:
+					r.needless++
+				}
 			}
 			if len(on) == 1 && (r.AsS3 || r.Hot(id)) {
 				r.byName[on[0]].Stream(id, r.byName[named[id]])
@@ -83,7 +94,7 @@ func TestADeathScattersAndChangesFewFollowers(t *testing.T) {
 	for _, workers := range []int{5, 9, 18} {
 		for _, asS3 := range []bool{false, true} {
 			t.Run(fmt.Sprint(workers, " workers, as S3: ", asS3), func(t *testing.T) {
-				var lost, busy, cold, far, needless, forced, idle, returned, evenly, largest, most, saturated int
+				var lost, busy, cold, far, needless, homeward, forced, idle, returned, evenly, largest, most, saturated int
 				for seed := range uint64(5) {
 					r := newDeathRun(seed, workers, asS3)
 					for i, dead := range r.Workers {
@@ -116,13 +127,13 @@ func TestADeathScattersAndChangesFewFollowers(t *testing.T) {
 						r.follow(7 * time.Second)
 					}
 					checkSettled(t, r.Sim, seed)
-					needless, forced, idle = needless+r.needless, forced+r.forced, idle+r.idle
+					needless, homeward, forced, idle = needless+r.needless, homeward+r.homeward, forced+r.forced, idle+r.idle
 				}
-				t.Logf("of %d failovers, %d are busy: %d to a new follower, %d in the wrong zone, %d to a saturated worker. %d changes are needless, %d forced, and %d of idle actors. "+
+				t.Logf("of %d failovers, %d are busy: %d to a new follower, %d in the wrong zone, %d to a saturated worker. %d changes are needless, %d homeward, %d forced, and %d of idle actors. "+
 					"The largest death has %d, and one successor %d. The last to return gets %d%% of an even share",
-					lost, busy, cold, far, saturated, needless, forced, idle, largest, most, 100*returned/evenly)
-				if 2*returned < evenly || needless > forced || 20*saturated > busy || 20*cold > busy {
-					t.Error("a worker that returns stays empty, followers keep changing, or successors are saturated")
+					lost, busy, cold, far, saturated, needless, homeward, forced, idle, largest, most, 100*returned/evenly)
+				if 2*returned < evenly || 2*needless > forced || homeward > forced || largest >= 20 || 20*saturated > busy || 20*cold > busy {
+					t.Error("a worker that returns stays empty, actors pile up, followers keep changing, or successors are saturated")
 				}
 			})
 		}

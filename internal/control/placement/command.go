@@ -296,7 +296,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			a.memory, a.cold, a.disk = r.Head.Memory-r.Head.Cold, r.Head.Cold, r.Head.Disk
 		}
 		if a.at == nil {
-			if a.hot, a.pace = a.hot || r.Head.Hot, working; r.Head.Idle && r.Head.Phase == Running {
+			if a.hot, a.pace = a.hot || r.Head.Hot && a.lastOn == nil, working; r.Head.Idle && r.Head.Phase == Running {
 				a.pace = idle
 			}
 		}

@@ -16,8 +16,8 @@ const Saturation = 0.7
 const (
 	// A worker that takes over a busy actor, or a hot one, then needs about so many further processors.
 	busyCores, hotCores = 0.5, 1.5
-	// Loads that differ by less than loadStep count as the same.
-	loadStep = 0.125
+	// Shares of the processors, and of memory, that differ by less than these count as the same.
+	loadStep, fillStep = 0.125, 0.0625
 	// One round visits so many workers for the actors that need a follower, and a sixteenth of that for those that could have a better one.
 	mostVisits = 1 << 28
 )
@@ -207,6 +207,7 @@ const (
 	beyondBound
 	hotSiblings
 	overload
+	crowding
 	farZone
 	manyHot
 	rivalry
@@ -220,6 +221,7 @@ var objections = [faultKinds]string{
 	beyondBound: "it follows too many of that worker's actors",
 	hotSiblings: "it follows another hot actor of that worker",
 	overload:    "its processors are busy",
+	crowding:    "it runs many more actors than the others",
 	farZone:     "it is in another zone",
 	manyHot:     "it follows too many hot actors",
 }
@@ -338,6 +340,14 @@ func (s *search) faults(h *hand) (f faults) {
 			f[rivalry] = int(h.siblings.cores() / busyCores)
 		}
 	}
+	switch {
+	case !present:
+		f[crowding] = s.fo.s.crowding(n, int64(rivals.actors)*a.memory)
+	case a.works(): // The idle ones leave long before.
+		f[crowding] = max(0, s.fo.s.crowding(n, 0)-3)
+	default:
+		f[crowding] = max(0, s.fo.s.crowding(n, 0)-1)
+	}
 	if a.works() {
 		f[overload] = max(0, s.steps(n.load()+n.part(rivals.cores()))-flag(present))
 	} else if !present {
@@ -379,6 +389,14 @@ func (s *search) objection(was, next *hand) string {
 
 // load returns the share of a worker's processor time that has of late been used or withheld.
 func (n *node) load() float64 { return cmp.Or(n.Load, n.part(n.cpu)) }
+
+// fill returns the share of a worker's memory that its actors would take with so many bytes more.
+func (n *node) fill(more int64) float64 { return float64(n.memory+more) / float64(max(n.Memory, 1)) }
+
+// crowding returns by how many whole steps a worker would then be fuller than those of its zone are on average.
+func (s *Scheduler) crowding(n *node, more int64) int {
+	return max(0, int((n.fill(more)-s.survey().fill[n.Zone])/fillStep))
+}
 
 // part returns the share of a worker's processors that so many are.
 func (n *node) part(cores float64) float64 { return cores / float64(max(n.CPUs, 1)) }

@@ -280,6 +280,21 @@ func TestAHotActorThatRunsOnItsFollowerIsNamedTheNextAtOnce(t *testing.T) {
 	}
 }
 
+func TestOnlyALeaderThatHasNotSeenAnActorRunTakesItsHeadsWordForItsHeat(t *testing.T) {
+	f := newFollowFleet(2, Config{})
+	for _, seen := range []bool{false, true} {
+		a := f.runOn("w0")
+		if f.locate(a, nil); !seen {
+			a.lastOn = nil
+		}
+		f.send(a, Command{Kind: Read})
+		f.Done(f.now, a.ID, a.command.Token, Result{Outcome: Done, Head: &Head{Phase: Running, Hot: true}})
+		if a.hot == seen {
+			t.Errorf("with seen=%v, it is hot: %v", seen, a.hot)
+		}
+	}
+}
+
 // lasting returns what the workers are told once no follower changes any more.
 func (f slotFleet) lasting() map[string]*FollowList {
 	for range 100 {

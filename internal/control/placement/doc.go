@@ -13,6 +13,7 @@ package placement
 //
 // A worker's load is the share of its processors' time that was used or withheld over about 30 s. It is too busy for an actor if that, with
 // the busy siblings that it follows, is over 70% and an eighth more than the fleet's mean. The present follower may have another eighth.
+// One whose memory is a sixteenth fuller than its zone's mean is not chosen. Idle actors leave it at an eighth, and busy ones at a quarter.
 // A worker that follows under half as many actors as the others is given idle ones.
 //
 // # Many deaths at once

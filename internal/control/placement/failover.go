@@ -15,7 +15,7 @@ type failovers struct {
 	// billed and near are [Config.BilledStore] and [Config.NearFollowers].
 	billed, near bool
 	// fed has the followers that were being sent cuts at the last round, and hotWaits says that a hot actor's has since been reported slow, or has taken it over.
-	fed       map[*node]bool
+	fed      map[*node]bool
 	hotWaits bool
 	// byAddress caches the results of workerAt.
 	byAddress map[string]*node

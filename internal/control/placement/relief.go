@@ -45,17 +45,20 @@ func (n *node) freeAfter(memory, percent int64) int64 {
 }
 
 // judgeStrain returns the gravest. A few actors that go unsaved may have themselves to blame.
-func (n *node) judgeStrain() strain {
+func (s *Scheduler) judgeStrain(n *node) strain {
 	switch {
 	case n.freeAfter(0, scant) < 0, n.strain == shortOfMemory && n.freeAfter(0, ample) < 0:
 		return shortOfMemory
 	case n.unsaved > 0 && (n.strain == notSaving || 4*n.unsaved >= len(n.current.running)):
 		return notSaving
-	case n.late > 0 && (n.load() > Saturation || n.hot > mostHot):
+	case n.late > 0 && (s.overfull(n) || n.hot > mostHot):
 		return overloaded
 	}
 	return unstrained
 }
+
+// overfull reports whether a worker is saturated, or runs far more than its neighbours. It then lacks memory for its actors' files and its copies.
+func (s *Scheduler) overfull(n *node) bool { return n.load() > Saturation || s.crowding(n, 0) > 1 }
 
 // gap is the time between two moves. The load is an average, and shows a move late.
 func (st strain) gap() time.Duration {
@@ -67,7 +70,7 @@ func (st strain) gap() time.Duration {
 
 // relieve follows a renewal.
 func (s *Scheduler) relieve(n *node) {
-	if now := n.judgeStrain(); now != n.strain {
+	if now := s.judgeStrain(n); now != n.strain {
 		n.strain, n.reliefAt = now, s.now+strains[now].after
 	}
 	if n.strain == notSaving {
@@ -107,7 +110,7 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 		relieves := func(to *node) bool {
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
 			return to.freeAfter(to.incomingMemory+to.memoryFor(need), ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
-				(n.strain != overloaded || to.unburdens(n, a) && to.Processor == n.Processor) && to.clashes(need.slots) == 0
+				(n.strain != overloaded || to.unburdens(n, a) && s.crowding(to, to.incomingMemory+need.memory) == 0 && to.Processor == n.Processor) && to.clashes(need.slots) == 0
 		}
 		if to := s.cheapest(need, relieves); to != nil {
 			if to.Processor != n.Processor {
@@ -127,21 +130,17 @@ func (n *node) unburdens(from *node, a *actor) bool {
 	added.add(a, 1)
 	own := share{busy: n.working + n.incoming, hot: n.hot + n.incomingHot}
 	load := max(n.load(), n.part(own.cores())) + n.part(added.cores())
-	if n.late > 0 || load > Saturation-loadStep {
-		return false
-	}
-	if from.load() > Saturation {
-		return !a.hot || own.hot < from.hot
-	}
-	return own.hot+1 < from.hot
+	return n.late == 0 && load <= Saturation-loadStep && (!a.hot || own.hot+1 < from.hot)
 }
 
 // movable returns the actors whose leaving would help a worker, best first: the smallest that suffices, or else the largest.
-// A hot actor's move is the most work, so the others go before it from a saturated worker.
+// A hot actor's move is much work for a worker that has too much, so it goes last, and only from among too many.
 func (s *Scheduler) movable(n *node) []*actor {
+	overfull := s.overfull(n)
+	helps := func(a *actor) bool { return a.hot && n.hot > mostHot || !a.hot && a.busy && overfull }
 	all := slices.DeleteFunc(n.current.running.sorted(), func(a *actor) bool {
 		return a.command != nil || a.request != nil || s.wantsRest(a) || s.now < a.settlesUntil || n.strain == notSaving && !a.unsaved ||
-			n.strain == overloaded && !a.hot && (!a.busy || n.load() <= Saturation)
+			n.strain == overloaded && !helps(a)
 	})
 	var lack int64
 	if n.strain == shortOfMemory {

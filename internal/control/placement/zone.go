@@ -36,17 +36,23 @@ type survey struct {
 	failing, lost string
 	// sluggish has the zones in which over a third of the workers, and three or more, have lagged.
 	sluggish map[string]bool
+	// fill has, by zone, the mean share of their memory that the workers' actors take.
+	fill map[string]float64
 	// followers is filled when it is first needed.
 	followers []candidate
 }
 
-type attendance struct{ all, heard, missed, gone, slow int }
+type attendance struct {
+	all, heard, missed, gone, slow int
+	// fill adds up that of those that are heard.
+	fill float64
+}
 
 func (s *Scheduler) survey() *survey {
 	if s.now < s.fleet.until {
 		return &s.fleet
 	}
-	s.fleet = survey{until: s.now + surveyLife, sluggish: map[string]bool{}}
+	s.fleet = survey{until: s.now + surveyLife, sluggish: map[string]bool{}, fill: map[string]float64{}}
 	var total attendance
 	zones := map[string]*attendance{}
 	for _, n := range s.nodeList {
@@ -72,7 +78,7 @@ func (s *Scheduler) survey() *survey {
 		}
 		for _, count := range [...]*attendance{&total, zones[n.Zone]} {
 			if count.all++; heard {
-				count.heard++
+				count.heard, count.fill = count.heard+1, count.fill+n.fill(0)
 			} else if n.silentAt != 0 && silent >= zoneAlarm {
 				if count.missed++; silent >= zoneDoubt {
 					count.gone++
@@ -81,6 +87,7 @@ func (s *Scheduler) survey() *survey {
 		}
 	}
 	for name, z := range zones {
+		s.fleet.fill[name] = z.fill / float64(max(z.heard, 1))
 		s.fleet.sluggish[name] = z.slow >= 3 && 3*z.slow > z.all
 		others, heard := total.all-z.all, total.heard-z.heard
 		if 10*heard < 9*others || 2*others < z.all || z.all <= s.share() {

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"cmp"
+
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
@@ -13,13 +15,14 @@ const (
 	paceSamples = 30
 )
 
-// A pace is a running average of the bytes that an instance changes in a second.
+// A pace has running averages of the bytes that an instance changes in a second, and of those by which it outgrows its largest size so far.
 type pace struct {
-	rate    float64
-	samples int
+	rate, growth float64
+	largest      int64
+	samples      int
 }
 
-func (p pace) exceeds(rate float64, did bool) bool { return p.rate > rate || did && p.rate > rate*3/4 }
+func exceeds(rate, limit float64, did bool) bool { return rate > limit || did && rate > limit*3/4 }
 
 // notePace takes a sample, and reports whether the instance's pace is to be reported anew. It leaves out the first cut, which may be a full one,
 // and the wait for a cut that is late. Until the average has had its time, the instance does not say that it is not hot.
@@ -28,10 +31,14 @@ func (u *usage) notePace(s actor.Status) bool {
 		return false
 	}
 	u.pace.rate += (float64(s.ChangedBytes-u.changed) - u.pace.rate) / paceSamples
+	size := u.memory + u.disk
+	grown := max(0, size-cmp.Or(u.pace.largest, size))
+	u.pace.growth += (float64(grown) - u.pace.growth) / paceSamples
+	u.pace.largest = max(u.pace.largest, size)
 	u.pace.samples++
 	wasBusy, wasHot := u.busy, u.hot != nil && *u.hot
-	u.busy = u.pace.exceeds(busyRate, wasBusy)
-	hot := u.pace.exceeds(hotRate, wasHot)
+	u.busy = exceeds(u.pace.rate, busyRate, wasBusy)
+	hot := exceeds(u.pace.rate-u.pace.growth, hotRate, wasHot) // What it has only filled will not come again.
 	if hot == wasHot && (u.hot != nil || u.pace.samples < paceSamples) {
 		return u.busy != wasBusy
 	}

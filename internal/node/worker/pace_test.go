@@ -17,10 +17,10 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 		late, busy, hot bool
 	}{
 		"idle":                    {1, 4096, false, false, false},
-		"typical":                 {1, 5 * mib, false, true, false},
-		"typical, and seldom cut": {30, 150 * mib, false, true, false},
-		"hot":                     {2, 40 * mib, false, true, true},
-		"in bursts":               {60, 2048 * mib, false, true, true},
+		"typical":                 {1, 11 * mib, false, true, false},
+		"typical, and seldom cut": {30, 330 * mib, false, true, false},
+		"hot":                     {2, 80 * mib, false, true, true},
+		"in bursts":               {60, 4096 * mib, false, true, true},
 		"hot, and stalled":        {200, 1024 * mib, true, true, true},
 	} {
 		u := usage{load: load{late: c.late}}
@@ -35,6 +35,19 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 			if hot && !c.hot || second < paceSamples && u.hot != nil && !hot || second > 200 && (u.hot == nil || hot != c.hot || u.busy != c.busy) {
 				t.Fatalf("%s: after %d s it is busy: %v, and hot: %v", name, second, u.busy, hot)
 			}
+		}
+	}
+}
+
+func TestAnActorIsNotHotForFillingItsMemory(t *testing.T) {
+	u, s := usage{checkpoints: 1}, actor.Status{Cuts: 1}
+	for second := range 60 {
+		if u.memory = int64(min(second, 10)*100+1) << 20; second > 0 && second <= 10 {
+			s.ChangedBytes += 100 << 20
+		}
+		u.notePace(s)
+		if u.changed = s.ChangedBytes; u.hot != nil && *u.hot {
+			t.Fatalf("it is hot after %d s", second)
 		}
 	}
 }

@@ -11,10 +11,10 @@ func TestAHeadIsHotByItsBytesASecond(t *testing.T) {
 		length time.Duration
 		hot    bool
 	}{
-		"typical":                       {5 << 20, time.Second, false},
-		"typical, and seldom committed": {5 << 20, 30 * time.Second, false},
+		"typical":                       {11 << 20, time.Second, false},
+		"typical, and seldom committed": {11 << 20, 30 * time.Second, false},
 		"hot":                           {300 << 20, time.Second, true},
-		"hot, and seldom committed":     {20 << 20, 2 * time.Minute, true},
+		"hot, and seldom committed":     {40 << 20, 2 * time.Minute, true},
 	} {
 		var h Head
 		now := time.Now()
