@@ -164,7 +164,7 @@ func (s *Set) follow(id string, update update) (fetched uint64, _ error) {
 		s.copyOfLocked(id).claim.Reserve(capacity.Idle, 0)
 	}
 	c := s.copyOfLocked(id)
-	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, fetchWidth), s.awaitCalm)))
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithTurns(page.WithWidth(c.ctx, fetchWidth), s.Wave.AwaitCalm)))
 	defer cancel()
 	c.stopKeeping = cancel
 	in := c.intake
@@ -219,10 +219,4 @@ func followedKind(busy bool) capacity.Kind {
 		return capacity.Busy
 	}
 	return capacity.Idle
-}
-
-// awaitCalm is the turn of each request for a followed actor's packs. A fetch that a death has found under way leaves the link to its rebuilds.
-func (s *Set) awaitCalm(ctx context.Context) (done func()) {
-	s.Wave.Yield(ctx)
-	return s.Wave.GiveWay(ctx)
 }

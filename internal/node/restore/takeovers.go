@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +40,9 @@ type Takeover struct {
 // NewTakeover begins the upload on link of a cut of so many bytes.
 func (w *Wave) NewTakeover(link blob.Link, bytes uint64) *Takeover {
 	delay := time.Duration(float64(bytes) / takeoverBytes * float64(time.Second))
-	return &Takeover{Link: link, Done: w.Hurry(), wave: w, bytes: bytes, delay: delay, due: time.Now().Add(delay)}
+	w.uploads.Add(1)
+	done := sync.OnceFunc(func() { w.uploads.Add(-1) })
+	return &Takeover{Link: link, Done: done, wave: w, bytes: bytes, delay: delay, due: time.Now().Add(delay)}
 }
 
 // Enter implements [blob.Link].

@@ -140,7 +140,7 @@ func TestASmallUploadWaitsNeitherForMemoryNorForALargeOne(t *testing.T) {
 	})
 }
 
-func TestAnUploadGoesAheadOfRoutineCutsAndBackfills(t *testing.T) {
+func TestAnUploadGoesAheadOfRoutineCutsAndCopies(t *testing.T) {
 	w := NewWave()
 	upload := w.NewTakeover(blob.Direct, 1<<30)
 	if due := edf.Due(upload.Ranked(t.Context())); !due.IsZero() || w.Calm() {
@@ -149,4 +149,15 @@ func TestAnUploadGoesAheadOfRoutineCutsAndBackfills(t *testing.T) {
 	if upload.Done(); !w.Calm() {
 		t.Error("the wave is not calm after it")
 	}
+}
+
+func TestAnIdleActorsMemoryWaitsForNoUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := NewWave(), time.Now()
+		defer w.NewTakeover(blob.Direct, 1<<30).Done()
+		w.backfillTurn(t.Context())()
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("it has waited for %v", waited)
+		}
+	})
 }

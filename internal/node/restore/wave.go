@@ -30,8 +30,9 @@ const (
 // A Wave orders the loads of actors that arrive together. All are rebuilt at once, and what busy ones cannot work without is urgent.
 // The rest follows, at a pace that leaves processors to the actors. See journal/wave-of-rebuilds.md. Goroutines may share it.
 type Wave struct {
-	urgent    atomic.Int32
-	backfills *semaphore.Weighted
+	// urgent counts the loads that are, and uploads those of followers' cuts.
+	urgent, uploads atomic.Int32
+	backfills       *semaphore.Weighted
 	// backlog counts the backfills that run or wait.
 	backlog atomic.Int32
 	// Of those that have a turn, so few decode at once that a processor is left for faults, swaps and pauses.
@@ -68,31 +69,36 @@ func (w *Wave) Hurry() (done func()) {
 	return sync.OnceFunc(func() { w.urgent.Add(-1) })
 }
 
-// Calm reports whether no load is urgent.
-func (w *Wave) Calm() bool { return w.urgent.Load() == 0 }
+// Calm reports whether no load is urgent, and no follower's cut is being uploaded.
+func (w *Wave) Calm() bool { return w.loaded() && w.uploads.Load() == 0 }
 
-// Yield returns once no load is urgent, or it has waited long enough, and reports whether it waited at all.
-func (w *Wave) Yield(ctx context.Context) (waited bool) {
-	return w.yieldUntil(ctx, time.Now().Add(longestYield))
+func (w *Wave) loaded() bool { return w.urgent.Load() == 0 }
+
+// Yield returns once no load is urgent, or it has waited long enough. It is for an actor that runs here, and is slow or unsaved
+// until its work is done. So it waits for no upload, which needs the link more than processors.
+func (w *Wave) Yield(ctx context.Context) {
+	yieldUntil(ctx, time.Now().Add(longestYield), w.loaded)
 }
 
-func (w *Wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
-	for ; !w.Calm() && time.Now().Before(end) && ctx.Err() == nil; waited = true {
+func yieldUntil(ctx context.Context, end time.Time, over func() bool) {
+	for !over() && time.Now().Before(end) && ctx.Err() == nil {
 		_ = timers.Sleep(ctx, 10*time.Millisecond)
 	}
-	return waited
 }
 
-// Yielder is Yield for the turns of one load, which share one allowance from their first wait.
+// Yielder returns turns that wait for a calm wave, for one load of an actor that runs elsewhere. They share one allowance from their first wait.
 func (w *Wave) Yielder() page.Turn {
 	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
 	return func(ctx context.Context) func() {
 		if w.arrivals.giveWay(ctx)(); !w.Calm() { // A wait for a blackout spends none of the allowance.
-			w.yieldUntil(ctx, end())
+			yieldUntil(ctx, end(), w.Calm)
 		}
-		return w.arrivals.giveWay(ctx)
+		return w.GiveWay(ctx)
 	}
 }
+
+// AwaitCalm is the [page.Turn] of a load that nobody waits for. Each turn has an allowance of its own.
+func (w *Wave) AwaitCalm(ctx context.Context) (done func()) { return w.Yielder()(ctx) }
 
 // GiveWay is the [page.Turn] of a load that gives way only to moves.
 func (w *Wave) GiveWay(ctx context.Context) (done func()) { return w.arrivals.giveWay(ctx) }
