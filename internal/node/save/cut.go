@@ -44,6 +44,9 @@ func (m *Machine) begin(job *Job) {
 	spoolable := m.spoolable()
 	m.do(Step{Kind: Capture, Job: job, MayPassUntried: spoolable && job.Purpose <= Routine}, func(r Result) {
 		m.cut.cut, m.cut.cut.untried = r.Cut, r.Mistrial != nil
+		if r.Err == nil { // A long capture has all that the actor has grown by meanwhile.
+			m.charged = m.Instance.Charged()
+		}
 		m.place(r)
 	})
 }

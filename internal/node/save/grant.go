@@ -23,7 +23,6 @@ func (m *Machine) takeGrant() {
 		m.examine(Step{Job: job, Limit: grant.Limit}, charged)
 		return
 	}
-	m.charged = charged
 	m.begin(job)
 }
 
@@ -55,7 +54,6 @@ func (m *Machine) examine(s Step, charged int64) {
 		case r.Finding == TooLarge || m.OnRequest:
 			m.end(sched.Outcome{})
 		default:
-			m.charged = charged
 			m.begin(s.Job)
 		}
 	})

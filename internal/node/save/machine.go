@@ -77,7 +77,7 @@ type Machine struct {
 	deserted         bool
 	requests         []*Request
 
-	// charged is the actor's memory before its last granted cut.
+	// charged is the actor's memory at its last cut.
 	charged int64
 	// failed says that the last cut that was not a departure's did.
 	failed bool

@@ -118,6 +118,8 @@ type Actor struct {
 	paid       float64
 	// grown is by about how many stored bytes it has grown since its last cut, as far as the plan has heard.
 	grown uint64
+	// repeated is what its last cut stored, less its growth since the cut before.
+	repeated uint64
 	// Running averages of a cut's time, its pause, the time from its start to its commit, and a small one's time in the store.
 	effort, pause, latency, storing time.Duration
 

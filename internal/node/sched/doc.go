@@ -86,14 +86,15 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //     estimated from the last cut and the actor's growth. One cut begins for every two processors.
 //   - Who is encoded first? Cuts of up to 16 MiB, which never wait for larger ones. Of the larger ones that have a follower, one
 //     runs for every 16 processors, the oldest first, and holds up only cuts of about its size. A capture counts half after
-//     0.7 s, and not at all after 10. The turn ends once three quarters of the cut have reached the follower, or 10 s after
+//     0.7 s, and not at all after 10. The turn ends once the cut is about to have reached the follower, or 10 s after
 //     the capture. Routine commits from the spool and compaction get the compressors last.
 //   - What gives way to a failover on its successor? A followed actor's routine cut waits 1.4 s if it works, until its interval
 //     is up if it idles, and 5 s if the cut is over 16 MiB. Its commit waits 15 s at most if it is as large, or the link is
 //     congested, and so does compaction. Those that have begun send one pack at a time. An actor gives no way while its newest
 //     cut is on no other machine for want of a follower.
 //   - What about the way to a follower? Each has its own window, in which cuts of up to 4 MiB go first and larger ones take
-//     turns. While a spooled cut of over 16 MiB waits for the link, routine commits and compaction send one pack at a time.
+//     turns. While a spooled cut of over 16 MiB waits for the link, routine commits and compaction send one pack at a time,
+//     except that first saves do not give way to a hot actor's routine cuts.
 //     A follower lags once it has refused a cut, or has fallen 3 s behind a pace of 40 MB/s.
 //   - Who is sent first? Cuts of up to 4 MiB, which never wait for larger ones; then host files; then larger cuts, in turn;
 //     then routine commits of cuts that a follower has, one by one and small ones first; then compaction. Heads and leases

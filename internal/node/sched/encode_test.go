@@ -157,8 +157,10 @@ func TestACutThatWaitsForTheLinkKeepsItsTurnUntilLittleIsLeft(t *testing.T) {
 	first, second := b.rewriter(400e6), b.rewriter(400e6)
 	b.expect(followerAim, first)
 	b.deliver(first, 400e6)
-	for range 6 {
-		b.expect(time.Second)
+	second.copying = 600 * time.Millisecond
+	for range 7 {
+		b.expect(0)
+		b.now = b.now.Add(500 * time.Millisecond)
 		b.plan.Sent(b.now, first, 50e6)
 	}
 	b.expect(0, second)
@@ -183,5 +185,35 @@ func TestAFollowerLagsByItsPaceAndNotByTheSizeOfTheCut(t *testing.T) {
 		if lags {
 			b.expect(0, next)
 		}
+	}
+}
+
+func TestAHotActorTakesTurnsBeforeItsFirstCommit(t *testing.T) {
+	b := newBench(t)
+	first, second := b.rewriter(0), b.rewriter(0)
+	for _, a := range []*Actor{first, second, first, second} { // Each cut is all growth to a store that has none of it.
+		b.plan.End(b.now, a, Outcome{Provisional: true, Ahead: true, Stored: 300e6, Grown: 300e6, Growth: 300e6})
+		a.declined = true
+	}
+	b.expect(followerAim, first)
+}
+
+func TestAFirstSavesCommitGivesWayToOtherFirstSavesButNotToAHotActor(t *testing.T) {
+	b := newBench(t)
+	hot, commits, fills := b.rewriter(300e6), b.rewriter(0), b.rewriter(0)
+	b.plan.Delivering(b.now, hot)
+	if !b.plan.LinkWanted(b.now) {
+		t.Error("routine commits do not give way to a hot actor")
+	}
+	filled := Outcome{Provisional: true, Ahead: true, Stored: 300e6, Grown: 300e6, Growth: 300e6}
+	b.plan.End(b.now, fills, filled)
+	filled.Committing = true
+	b.plan.End(b.now, commits, filled)
+	if b.plan.LinkWanted(b.now) {
+		t.Error("it gives way to a hot actor")
+	}
+	b.plan.Delivering(b.now, fills)
+	if !b.plan.LinkWanted(b.now) {
+		t.Error("it does not give way to a first save that is nowhere else")
 	}
 }

@@ -103,9 +103,17 @@ func (a *Actor) sending(now time.Time) bool {
 	return a.delivering > 0 && max(a.size, a.delivered) > burstSize && !a.Lags(now)
 }
 
+// growth returns the part of what the store lacks that makes the actor larger.
+func (a *Actor) growth() uint64 { return a.lacked - uint64(a.unstored) }
+
 // LinkWanted reports whether routine commits and compaction should leave the link to cuts that are nowhere else, or to a failover.
+// A hot actor's cuts can fill the link for ever, so the commit of a first save or of other growth does not give way to those.
 func (p *Plan) LinkWanted(now time.Time) bool {
-	return p.failovers > 0 || slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.sending(now) })
+	storesGrowth := slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.commit != nil && a.growth() > burstSize })
+	return p.failovers > 0 || slices.ContainsFunc(p.actors, func(a *Actor) bool {
+		routine := max(a.size, a.delivered) <= a.repeated+burstSize
+		return a.sending(now) && !(routine && storesGrowth)
+	})
 }
 
 // Delivered ends a Delivering.
