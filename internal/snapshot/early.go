@@ -23,10 +23,11 @@ type EarlyUpload struct {
 	upload *Upload
 }
 
-// NewEarlyUpload returns that of the cache's cut by a node, or nil if the cut does not follow seen, or if the owner would collect the upload.
+// NewEarlyUpload returns that of the cache's cut by a node. It returns nil unless the cut is of the instance that seen names,
+// follows seen, and is from an owner that spares the upload.
 func (s *Cache) NewEarlyUpload(seen heads.Head, node string) *EarlyUpload {
 	offer := s.held()
-	if !offer.SparesEarly || !offer.Follows(seen) {
+	if !offer.SparesEarly || !offer.Follows(seen) || offer.Epoch != seen.Epoch {
 		return nil
 	}
 	return &EarlyUpload{cache: s, seen: seen, cut: offer.On(seen), prefix: seen.EarlyPrefix(node), losses: s.repo.Packs.Losses()}
@@ -42,8 +43,9 @@ func (e *EarlyUpload) Run(ctx context.Context, uploads blob.Link) (err error) {
 }
 
 // Serves reports whether [Cache.Store] would make the same generation of p for claimed.
+// No other claim may have come between, as [Cache.MakeRoom] spares no upload.
 func (e *EarlyUpload) Serves(claimed heads.Head, p heads.Provisional) bool {
-	return p.Manifest == e.cut.Manifest && p.Generation == e.cut.Generation && e.cut.Awaited(claimed) &&
+	return p.Manifest == e.cut.Manifest && p.Generation == e.cut.Generation && e.cut.Awaited(claimed) && claimed.Epoch == e.seen.Epoch+1 &&
 		claimed.Keys.Fingerprint == e.seen.Keys.Fingerprint && e.cache.repo.Packs.Losses() == e.losses
 }
 

@@ -119,3 +119,19 @@ func TestNoUploadBeginsEarlyWhereItCouldDoHarm(t *testing.T) {
 		t.Errorf("it takes room that the owner may need: %v", err)
 	}
 }
+
+// Another worker with a cut of that instance has claimed the head, has deleted the early packs to make room for its own, and has given up.
+func TestAnEarlyUploadDoesNotOutlastAnotherClaim(t *testing.T) {
+	p := newPair(t)
+	e := p.uploadEarly()
+	_, err := p.all.Heads.ClaimUnheard(bg, p.storedHead(), heads.Owner{Node: "other", Lease: "lease"}, false)
+	must(t, err)
+	if p.follower.NewEarlyUpload(p.storedHead(), successor.Node) != nil {
+		t.Error("an upload begins beside another takeover")
+	}
+	must(t, p.follower.MakeRoom(bg, p.storedHead(), p.follower.Provisional().On(p.storedHead())))
+	cut := p.claim()
+	if _, _, taken := e.Take(p.storedHead(), cut); taken {
+		t.Errorf("it has been taken, and the store has %q of it", p.earlyKeys())
+	}
+}
