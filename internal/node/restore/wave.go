@@ -19,8 +19,8 @@ import (
 const (
 	// longestYield is how long a load that can wait gives way to urgent ones.
 	longestYield = 3 * time.Second
-	// A backfill makes backfillWidth requests at once, and a worker has one for every so many processors.
-	backfillWidth, processorsPerBackfill = 2, 8
+	// A backfill decodes on backfillDecoders processors at most, and a worker has one for every so many processors.
+	backfillDecoders, processorsPerBackfill = 2, 8
 	// fewestTurns is as many requests as one load makes at once.
 	fewestTurns = 16
 	// A turn that has decoded for longer than this waits for a disk.
@@ -161,9 +161,15 @@ func (w *Wave) ForFiles() func(context.Context) context.Context {
 	}
 }
 
-// backfill is the [engine.Demand.Bulk] of an idle actor.
+// backfill is the [engine.Demand.Bulk] of an idle actor. It spares the processors, and not the requests:
+// with as few of those, an actor that is read from the store would stay unsaved for tens of seconds.
 func (w *Wave) backfill(ctx context.Context) context.Context {
-	return w.ranked(idleMemoryDelay)(page.WithWidth(ctx, backfillWidth))
+	ranked, own := w.ranked(idleMemoryDelay)(page.WithWidth(ctx, fewestTurns/2)), make(chan struct{}, backfillDecoders)
+	return page.WithProcessors(ranked, func(context.Context) func() {
+		own <- struct{}{}
+		shared := page.AwaitProcessor(ranked)
+		return func() { shared(); <-own }
+	})
 }
 
 // memoryDelay ranks the memory of an actor that has just rewritten so much of it.
