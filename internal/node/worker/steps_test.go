@@ -88,3 +88,27 @@ func TestAMoveWaitsForARebuildForAsLongAsItAdvances(t *testing.T) {
 		})
 	}
 }
+
+// A lateTarget never answers, and fails a call that has a deadline just before that.
+type lateTarget struct{}
+
+func (lateTarget) RoundTrip(req *http.Request) (*http.Response, error) {
+	if deadline, has := req.Context().Deadline(); has {
+		time.Sleep(time.Until(deadline) - time.Millisecond)
+		return nil, errors.New("its own deadline has passed")
+	}
+	<-req.Context().Done()
+	return nil, req.Context().Err()
+}
+
+// The actor is not cut while it waits, and a step that has only run out of time does not fail the move.
+func TestAMoveWaitsOnlyBrieflyForItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &lives{storm: newStorm(), worker: &worker{}, peers: peers{Sender: &ship.Sender{Calls: &http.Client{Transport: lateTarget{}}}, keys: &sync.Map{}}}
+		began := time.Now()
+		err := source.step(t.Context(), &life.Step{Kind: life.Warm, Turn: true, Address: "target.test"}, &running{Instance: smallInstance{}}).Err
+		if took := time.Since(began); !errors.Is(err, context.DeadlineExceeded) || took != turnTimeout {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}
