@@ -3,7 +3,7 @@
 All testers were models that had not written the code. Each find has its file in [`bugs/`](bugs), and each open one a row in the [known issues](../docs/known-issues.md).
 Their machine was overloaded throughout, so pauses got no verdict.
 
-| Part | Finds | Of those, caused by a fix | Still open |
+| Part | Finds | Of those, caused by a fix | Left open at first |
 |---|---|---|---|
 | 13a1cdef: records of 110 faults and 28,600 answers, with failing disks | 4 | | A frozen file system; a refused first commit after a restore |
 | 13a1cdef: clients and gateways | 5 | | An edited system file's inode number |

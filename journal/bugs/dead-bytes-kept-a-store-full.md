@@ -22,5 +22,6 @@ Such repetitions alternate with attempts at the real cut, so they cannot starve 
 The first fix repeated only a generation of the writer's own epoch, so an actor stayed unsaved if its very first commit after a restore was refused. A commit clears the head's marks of a failover and a rollback, on which the next restore depends.
 A repetition now keeps those, and the generation's own marks. It gets sequence 0 of the new epoch, so that each of the instance's cuts is newer, and its follower can still commit one.
 Three generations are still not repeated, as the head knows them by their number or manifest: that of a restart until its program runs, a fork's or an import's first, and the files of an actor that was never saved. See `TestAnEarlierInstancesDeadBytesGiveWay`.
+With a suspension and a resumption before its last rewrite, the tester's actor was saved after three repetitions and 64 s, on an overloaded machine.
 
 **A gap in the first fix.** A tester restarted the worker after the first refusal, and nothing was freed: a new writer had not weighed its packs. See `TestDeadBytesGiveWayAfterAWorkersRestart`.

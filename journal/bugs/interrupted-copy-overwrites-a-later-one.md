@@ -25,6 +25,8 @@ A tester then held the actor's `tar` back: a copy that had not begun was left al
 
 **Cost.** A copy whose reader reconnects between the end of its input and its first rename fails, if another command starts just then. While a copy has all its input and no reader, each start waits for one more short process.
 
+Every copy now also waits for the end of its input. Three pairs of runs on an overloaded machine could not tell what that costs: 0.8 to 1.3 s before and 1.0 to 1.5 s after for one file, and 2.8 to 4.5 s against 3.9 to 5.2 s for 300 directories.
+
 **Limit.** A connection that is silently cut counts as a reader until it times out. Writes by the actor's program are ordered against no copy.
 
 **Tests.** `TestACopyWhoseCallerIsKilledOverwritesNoLaterWrite` and `TestACopyWhoseCallerIsKilledBeforeItsRenamesIsCalledOff`.
