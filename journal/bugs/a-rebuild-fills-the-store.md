@@ -19,4 +19,4 @@ A voter's own repairs go on into the reserve, so a blob that is down to one copy
 
 **Cost.** A store that would have been 85 to 100% full after the rebuild now keeps some blobs at two copies, and their nodes are not `ready`. Nodes of 13a1cdef still fill themselves.
 
-**Tests.** `TestARemovalNeedsRoomForItsCopies`, and `spare_test.go` in `store`.
+**Tests.** `TestARemovalNeedsRoomForItsCopies`, and `spare_test.go` in `store`. The tester's case with a dead node now leaves the three at 84 to 86%, and its actor saved.
