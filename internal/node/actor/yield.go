@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/lull"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -22,3 +23,6 @@ func Yield(scheduler *sched.Scheduler, repo *snapshot.Repo, until time.Time) {
 	scheduler.Storm(until)
 	repo.GC.Hold(until.Add(collectionWake + rand.N(2*collectionWake)))
 }
+
+// Departures returns what holds large uploads back for the actors that stand still in their moves.
+func (h *Host) Departures() *lull.Gate { return h.scheduler.Uploads.Departures }

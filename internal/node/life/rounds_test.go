@@ -1,6 +1,7 @@
 package life
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -37,13 +38,20 @@ func TestOnlyAMoveThatWouldBeSilentForLongIsSlowed(t *testing.T) {
 	}
 }
 
-// stepsUntilCut hands a running actor over, and returns its steps up to the last cut. A round takes so long, and it and a Depart each have the next of those bytes.
-func stepsUntilCut(t *testing.T, to heads.Owner, took time.Duration, bytes ...uint64) (kinds []StepKind) {
-	n, now := New("w", 1), time.Duration(0)
-	n.SetLease(now, "l", time.Hour)
+// stopping returns a node that has been given o as the Stop of a running actor.
+func stopping(o *Order) *Node {
+	n := New("w", 1)
+	n.SetLease(0, "l", time.Hour)
 	l := n.life("a")
 	l.state, l.open, l.owner, l.plan.Epoch = Running, true, n.self, 1
-	n.Submit(now, &Order{Kind: Stop, ID: "a", Epoch: 1, To: to})
+	o.Kind, o.ID, o.Epoch = Stop, "a", 1
+	n.Submit(0, o)
+	return n
+}
+
+// stepsUntilCut hands a running actor over, and returns its steps up to the last cut. A round takes so long, and it and a Depart each have the next of those bytes.
+func stepsUntilCut(t *testing.T, to heads.Owner, took time.Duration, bytes ...uint64) (kinds []StepKind) {
+	n, now := stopping(&Order{To: to}), time.Duration(0)
 	for !slices.Contains(kinds, Cut) {
 		step, r := n.Ready(now).Steps[0], Result{}
 		if step.Kind == Round || step.Kind == Depart {
@@ -81,5 +89,15 @@ func TestNorIsABurstThatBeginsWhileTheMoveWaitsForItsTurn(t *testing.T) {
 	got := stepsUntilCut(t, heads.Owner{Node: "v", Lease: "m"}, 50*time.Millisecond, 1<<20, 1<<20, 900<<20, 900<<20, 1<<20, 1<<20)
 	if !slices.Equal(got, []StepKind{Warm, Round, Warm, Depart, "turn", Depart, Round, Warm, Depart, "turn", Depart, Cut}) {
 		t.Errorf("it takes %v", got)
+	}
+}
+
+func TestAnActorThatRacesIsSlowedFromItsFirstRoundIfTheStoreWorks(t *testing.T) {
+	for warming, want := range map[error]bool{nil: true, context.DeadlineExceeded: false} {
+		n := stopping(&Order{To: heads.Owner{Node: "v", Lease: "m"}, Races: true})
+		n.Done(0, n.Ready(0).Steps[0], Result{Err: warming})
+		if step := n.Ready(0).Steps[0]; step.Kind != Round || step.Slowed != want {
+			t.Errorf("after a warming with the error %v comes %+v", warming, step)
+		}
 	}
 }

@@ -6,28 +6,30 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/lull"
 )
 
 func TestMovesThatEndTheirRoundsTogetherStopInTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var a arrivals
+		var a lull.Gate
 		var stopped atomic.Int32
 		var moves sync.WaitGroup
 		for _, id := range []string{"a", "b"} {
 			moves.Go(func() {
-				a.awaitTurn(t.Context(), id)
+				a.AwaitTurn(t.Context(), id)
 				if stopped.Add(1) > 1 {
 					t.Error("two are stopped at once")
 				}
 				defer stopped.Add(-1)
 				time.Sleep(400 * time.Millisecond)
-				defer a.blackout(id)()
+				defer a.Hold(id)()
 				time.Sleep(300 * time.Millisecond)
 			})
 		}
 		moves.Wait()
 		rebuilt := time.Now()
-		if a.giveWay(t.Context()); time.Since(rebuilt) < answerTime || time.Since(rebuilt) > 2*answerTime {
+		if a.Pass(t.Context()); time.Since(rebuilt) < lull.AnswerTime || time.Since(rebuilt) > 2*lull.AnswerTime {
 			t.Errorf("a load gave way for %v after the rebuild", time.Since(rebuilt))
 		}
 	})
@@ -36,13 +38,13 @@ func TestMovesThatEndTheirRoundsTogetherStopInTurn(t *testing.T) {
 func TestARebuildThatHangsHoldsUpNoOtherMoveForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, began := NewWave(), time.Now()
-		w.arrivals.awaitTurn(t.Context(), "a")
-		w.arrivals.awaitTurn(t.Context(), "a") // Its own turn is no obstacle.
-		w.arrivals.blackout("a")
+		w.arrivals.AwaitTurn(t.Context(), "a")
+		w.arrivals.AwaitTurn(t.Context(), "a") // Its own turn is no obstacle.
+		w.arrivals.Hold("a")
 		for range 100 {
 			w.Yielder()(t.Context())()
 		}
-		if w.arrivals.awaitTurn(t.Context(), "b"); time.Since(began).Round(longestBlackout) != longestBlackout {
+		if w.arrivals.AwaitTurn(t.Context(), "b"); time.Since(began).Round(lull.Longest) != lull.Longest {
 			t.Errorf("it waited for %v", time.Since(began))
 		}
 	})
@@ -70,6 +72,6 @@ func TestAnActorStopsOnlyOnceTheLoadsUnderWayHaveEndedAndNoOtherBegins(t *testin
 		}
 		thawed()
 		load()
-		time.Sleep(answerTime)
+		time.Sleep(lull.AnswerTime)
 	})
 }

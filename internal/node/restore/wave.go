@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/edf"
+	"github.com/stet-run/stet/internal/base/lull"
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/sched"
@@ -38,7 +39,8 @@ type Wave struct {
 	// Of those that have a turn, so few decode at once that a processor is left for faults, swaps and pauses.
 	// Those would otherwise wait for tens of milliseconds at each step, as Go polls for them only when it has nothing to run.
 	turns, decoders turns
-	arrivals        arrivals
+	// arrivals has the actors that stand still in moves to this worker.
+	arrivals lull.Gate
 	// takeovers orders the uploads of followers' cuts, and storers bounds the work on their frames.
 	takeovers, storers turns
 	// feeders has the processors that large uploads get ahead of memory.
@@ -90,7 +92,7 @@ func yieldUntil(ctx context.Context, end time.Time, over func() bool) {
 func (w *Wave) Yielder() page.Turn {
 	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
 	return func(ctx context.Context) func() {
-		if w.arrivals.giveWay(ctx)(); !w.Calm() { // A wait for a blackout spends none of the allowance.
+		if w.arrivals.Pass(ctx)(); !w.Calm() { // A wait for a blackout spends none of the allowance.
 			yieldUntil(ctx, end(), w.Calm)
 		}
 		return w.GiveWay(ctx)
@@ -101,13 +103,13 @@ func (w *Wave) Yielder() page.Turn {
 func (w *Wave) AwaitCalm(ctx context.Context) (done func()) { return w.Yielder()(ctx) }
 
 // GiveWay is the [page.Turn] of a load that gives way only to moves.
-func (w *Wave) GiveWay(ctx context.Context) (done func()) { return w.arrivals.giveWay(ctx) }
+func (w *Wave) GiveWay(ctx context.Context) (done func()) { return w.arrivals.Pass(ctx) }
 
 // Blackout begins with a move's rebuild. Other loads give way until the actor has had time to answer.
-func (w *Wave) Blackout(id string) (thawed func()) { return w.arrivals.blackout(id) }
+func (w *Wave) Blackout(id string) (thawed func()) { return w.arrivals.Hold(id) }
 
 // AwaitTurn returns once an actor that moves here may stop for its last cut. Other moves and loads then give way to it.
-func (w *Wave) AwaitTurn(ctx context.Context, id string) { w.arrivals.awaitTurn(ctx, id) }
+func (w *Wave) AwaitTurn(ctx context.Context, id string) { w.arrivals.AwaitTurn(ctx, id) }
 
 // AwaitBackfills returns once at most one backfill is left, or after longestBacklog. An actor is not saved until its
 // backfill is over, so a move that will add one should not outrun them.
@@ -154,7 +156,7 @@ func (w *Wave) ForFiles() func(context.Context) context.Context {
 	rank := w.ranked(filesDelay)
 	return func(ctx context.Context) context.Context {
 		return page.WithTurns(rank(ctx), func(ctx context.Context) func() {
-			over := w.arrivals.giveWay(ctx)
+			over := w.arrivals.Pass(ctx)
 			done := page.AwaitTurn(rank(ctx))
 			return func() { done(); over() }
 		})

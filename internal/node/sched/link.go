@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/edf"
+	"github.com/stet-run/stet/internal/base/lull"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -15,6 +16,9 @@ var ErrOverloaded = errors.New("the store is overloaded or down: try again in a 
 
 // A Link is a [Window] in real time. It implements [blob.Link], and goroutines may share it.
 type Link struct {
+	// Departures, unless nil, holds all but small transfers back while they would queue ahead of a moving actor's. It is set before the first.
+	Departures *lull.Gate
+
 	mu        sync.Mutex
 	window    *Window
 	succeeded time.Time
@@ -72,8 +76,12 @@ func (l *Link) Enter(ctx context.Context, size int) (grace time.Duration, leave 
 				}
 			})
 		case grace = <-turn:
+			passed := l.giveWay(ctx, t)
 			began := time.Now()
-			return grace, func(result blob.Result) { l.leave(t, time.Since(began), result) }, nil
+			return grace, func(result blob.Result) {
+				passed()
+				l.leave(t, time.Since(began), result)
+			}, nil
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-stuckAt:
@@ -91,6 +99,16 @@ func (l *Link) Enter(ctx context.Context, size int) (grace time.Duration, leave 
 		}
 	})
 	return 0, nil, err
+}
+
+func (l *Link) giveWay(ctx context.Context, t *Transfer) (done func()) {
+	l.mu.Lock()
+	queues := l.window.Queues()
+	l.mu.Unlock()
+	if l.Departures == nil || t.Rank == Small || !queues {
+		return func() {}
+	}
+	return l.Departures.Pass(ctx)
 }
 
 func (l *Link) leave(t *Transfer, took time.Duration, result blob.Result) {

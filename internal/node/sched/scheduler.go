@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/edf"
+	"github.com/stet-run/stet/internal/base/lull"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -23,6 +24,7 @@ type Scheduler struct {
 // New returns the scheduler of a node. It runs nothing while it has no actors.
 func New(c Config) *Scheduler {
 	s := &Scheduler{Uploads: NewLink(NewUploads()), Takeovers: NewLink(NewTakeovers()), Fetches: NewLink(NewFetches()), plan: NewPlan(time.Now(), c)}
+	s.Uploads.Departures = &lull.Gate{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.timer = time.AfterFunc(tick, func() { s.update(func(time.Time) {}) })

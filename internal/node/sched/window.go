@@ -89,6 +89,9 @@ func (w *Window) Fit(widest, largestPack int) {
 // Yield says whether routine commits and compaction leave the link to a failover, or to a heavy cut for a follower.
 func (w *Window) Yield(yields bool) { w.yields = yields }
 
+// Queues reports whether transfers have lately waited on their way for longer than a commit should.
+func (w *Window) Queues() bool { return w.usual-w.quickest > uploadDelay }
+
 // Grace returns how much longer than on an idle store a transfer may take before it counts as lost.
 func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
 

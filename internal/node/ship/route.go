@@ -28,7 +28,9 @@ type route struct {
 func (s *Sender) route(address string) *route {
 	r, known := s.routes.Load(address)
 	if !known {
-		r, _ = s.routes.LoadOrStore(address, &route{link: sched.NewLink(sched.NewDeliveries())})
+		link := sched.NewLink(sched.NewDeliveries())
+		link.Departures = &s.Departures
+		r, _ = s.routes.LoadOrStore(address, &route{link: link})
 	}
 	return r.(*route)
 }

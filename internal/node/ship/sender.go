@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/lull"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -37,6 +38,8 @@ type Sender struct {
 	Calls, Rounds, Bulk *http.Client
 	// Zone is the worker's own, or empty.
 	Zone string
+	// Departures holds large deliveries back for the actors that stand still in their moves.
+	Departures lull.Gate
 	// routes has a *route for the address of each worker that has been a follower.
 	routes sync.Map
 }
