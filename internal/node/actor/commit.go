@@ -23,7 +23,7 @@ import (
 // beginUpload fixes that cut. The function that it returns makes everything durable that the cut refers to, except a pack that its swap can carry.
 func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	from, writer := in.callerOf(s.Job), in.writer.Load()
-	ctx, beside := in.ctx, from.target
+	beside := from.target
 	if beside == nil && (!s.Lent || in.feedsAll()) {
 		beside = in.feed.ToFollower()
 	}
@@ -31,6 +31,7 @@ func (in *saver) beginUpload(s *save.Step) func() save.Result {
 	if from.last == nil {
 		makeRoom = &snapshot.MakeRoom{Hold: in.held()}
 	}
+	var ctx context.Context
 	var store func(context.Context) (*snapshot.Upload, error)
 	if s.Lent {
 		content := in.content(in.captured)
