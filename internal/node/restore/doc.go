@@ -8,6 +8,9 @@ package restore
 // are read ahead, up to 32 MiB. Workers hash the large host files that the cluster's actors use ahead of time. A worker keeps
 // one copy of each build of a host file that its own host lacks, until nothing has used it for ten minutes or so.
 //
+// A follower's cut of up to 256 MiB is encoded for the store ahead of all loads. Larger ones have a quarter of the processors
+// ahead of memory, and another behind it. Smaller cuts have the link first.
+//
 // With a mirror, only the blocks that this lacks are fetched. If the actor is hot, the files of over 128 KiB that it has
 // modified in its last five minutes are read into the page cache from the mount on, with about half of the processors.
 //
