@@ -94,6 +94,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Spending a node's bandwidth](bytes-and-cadence.md)
 - [When an actor is cut](cadence.md)
 - [Bursts, from the owner's side](bursts-on-the-owner.md)
+- [Admitting cuts to the compressors and the link](admitting-cuts.md)
 - [First saves, and hot actors beside them](first-saves.md)
 - [Four large cuts at once](large-cuts-at-once.md)
 - [Keeping checkpoints young on a congested store](congested-store.md)
