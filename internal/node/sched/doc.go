@@ -95,7 +95,7 @@ func smooth(average, sample time.Duration) time.Duration { return average + (sam
 //   - What about the way to a follower? Each has its own window, in which cuts of up to 4 MiB go first and larger ones take
 //     turns. While a spooled cut of over 16 MiB waits for the link, routine commits and compaction send one pack at a time,
 //     except that first saves do not give way to a hot actor's routine cuts.
-//     A follower lags once it has refused a cut, or has fallen 3 s behind a pace of 40 MB/s.
+//     A follower lags once it has refused a cut, or has fallen 3 s behind its share of 40 MB/s.
 //   - Who is sent first? Cuts of up to 4 MiB, which never wait for larger ones; then host files; then larger cuts, in turn;
 //     then routine commits of cuts that a follower has, one by one and small ones first; then compaction. Heads and leases
 //     never queue. If nothing gets through for 45 s, the checkpoints that wait are refused.

@@ -217,3 +217,20 @@ func TestAFirstSavesCommitGivesWayToOtherFirstSavesButNotToAHotActor(t *testing.
 		t.Error("it does not give way to a first save that is nowhere else")
 	}
 }
+
+func TestAFollowerDoesNotLagForTheOwnersOtherDeliveries(t *testing.T) {
+	b := newBench(t)
+	all := []*Actor{b.rewriter(400e6), b.rewriter(400e6), b.rewriter(400e6)}
+	for _, a := range all {
+		b.plan.Delivering(b.now, a)
+	}
+	for range 20 {
+		b.now = b.now.Add(time.Second)
+		for _, a := range all {
+			b.plan.Sent(b.now, a, 20e6)
+		}
+	}
+	if all[0].Lags(b.now) {
+		t.Error("it lags")
+	}
+}

@@ -93,9 +93,19 @@ func (p *Plan) Delivering(now time.Time, a *Actor) {
 }
 
 // Sent counts a pack that the follower has taken. One that takes streamRate does not lag, however much it has to be sent.
+// It needs only its share of that rate while the worker's other heavy deliveries and commits use the link too.
 func (p *Plan) Sent(now time.Time, a *Actor, bytes uint64) {
+	sharers := 1.0
+	for _, b := range p.actors {
+		if b != a && b.delivering > 0 && max(b.size, b.delivered) > burstSize {
+			sharers++
+		}
+	}
+	if slices.ContainsFunc(p.actors, func(b *Actor) bool { return b.commit != nil && b.commit.size > burstSize }) {
+		sharers++
+	}
 	a.delivered += bytes
-	a.sentAt = a.sentAt.Add(min(timeFor(bytes, streamRate), now.Add(followerAim).Sub(a.sentAt)))
+	a.sentAt = a.sentAt.Add(min(timeFor(bytes, streamRate/sharers), now.Add(followerAim).Sub(a.sentAt)))
 }
 
 // sending reports whether a heavy cut has been spooled, and is still on its way to a sound follower. The link is then what that cut waits for.

@@ -47,6 +47,8 @@ type Window struct {
 	// delay is the queueing that it aims at.
 	delay        time.Duration
 	size, widest float64
+	// late, unless it is 0, takes the place of a timeout: a transfer that takes longer counts as lost.
+	late time.Duration
 	// largestPack bounds [Window.PackSize].
 	largestPack int
 	// quickest is the store's own latency, and usual a running average with the queueing.
@@ -68,7 +70,9 @@ func NewTakeovers() *Window {
 }
 
 // NewDeliveries returns a window for the cuts that go to one follower. It begins narrow, and so learns that follower's own latency first.
-func NewDeliveries() *Window { return &Window{delay: takeoverDelay, size: narrowest, widest: widest} }
+func NewDeliveries() *Window {
+	return &Window{delay: takeoverDelay, late: followerAim, size: narrowest, widest: widest}
+}
 
 // NewFetches returns a window that keeps fetches from timing out.
 func NewFetches() *Window {
@@ -141,7 +145,7 @@ func (w *Window) Done(t *Transfer, took time.Duration, overloaded bool) {
 	// A small transfer counts for more than its bytes: it is the one that has to be quick.
 	weight := max(float64(t.Size), w.size/64)
 	change := -2.0
-	if !overloaded {
+	if !overloaded && (w.late == 0 || took <= w.late) {
 		if w.quickest == 0 || took < w.quickest {
 			w.quickest = took
 		}

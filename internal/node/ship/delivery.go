@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A follower is sent deliveryWidth packs of a cut at once at most. A call fails once it has made no progress for followerPatience.
+	// A follower is sent deliveryWidth packs of a cut at once at most, and as many of all large cuts together. A call fails once it has made no progress for followerPatience.
 	deliveryWidth, followerPatience = 8, 10 * time.Second
 	// A follower that lives takes a pack of up to promptBytes within heldFor.
 	promptBytes = 1 << 20

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -18,6 +20,8 @@ const rateSpan, rateLife = 5 * time.Second, time.Minute
 // Each has a window of its own, so that a follower which is slow or dead holds up no delivery to another.
 type route struct {
 	link *sched.Link
+	// width bounds the large packs in flight. The window hears of a link that has narrowed only once those have passed it.
+	width *semaphore.Weighted
 
 	mu   sync.Mutex // guards the rest
 	pace meter
@@ -30,25 +34,40 @@ func (s *Sender) route(address string) *route {
 	if !known {
 		link := sched.NewLink(sched.NewDeliveries())
 		link.Departures = &s.Departures
-		r, _ = s.routes.LoadOrStore(address, &route{link: link})
+		r, _ = s.routes.LoadOrStore(address, &route{link: link, width: semaphore.NewWeighted(deliveryWidth)})
 	}
 	return r.(*route)
 }
 
 // enter waits for the turn of so many bytes. Leave takes the outcome of their transfer.
 func (r *route) enter(ctx context.Context, rank sched.Rank, size int64) (leave func(error), _ error) {
+	if rank != sched.Large {
+		return r.enterWindow(ctx, rank, size)
+	}
+	if err := r.width.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	leaveWindow, err := r.enterWindow(ctx, rank, size)
+	if err != nil {
+		r.width.Release(1)
+		return nil, err
+	}
+	end := r.measure(size)
+	return func(err error) {
+		end(err == nil)
+		leaveWindow(err)
+		r.width.Release(1)
+	}, nil
+}
+
+func (r *route) enterWindow(ctx context.Context, rank sched.Rank, size int64) (leave func(error), _ error) {
 	_, done, err := r.link.Enter(sched.WithRank(ctx, rank), int(size))
 	if errors.Is(err, sched.ErrOverloaded) {
 		return nil, errors.New("it takes no packs")
 	} else if err != nil {
 		return nil, err
 	}
-	arrived := func(bool) {}
-	if rank == sched.Large {
-		arrived = r.measure(size)
-	}
 	return func(err error) {
-		arrived(err == nil)
 		switch {
 		case rank == sched.Chained: // A host file may have any size.
 			done(blob.Broken)

@@ -157,3 +157,33 @@ func TestACutStopsCountingWhileTheNextWaitsBehindACallToADeadHost(t *testing.T) 
 		}
 	})
 }
+
+func TestTheWindowClosesSoonAfterTheLinkHasNarrowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := newWire(map[string]float64{"": 1e9})
+		deliver(t, feedTo(s, "follower"), 100, blob.UsualPack)
+		w.rates[""] = 5e6
+		var hot sync.WaitGroup
+		for range 4 {
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 12, blob.UsualPack) })
+		}
+		time.Sleep(15 * time.Second)
+		w.mu.Lock()
+		flying := w.flying
+		w.mu.Unlock()
+		if hot.Wait(); flying > 3 || w.crowd > deliveryWidth+4 {
+			t.Errorf("%d requests are in flight, and there have been %d", flying, w.crowd)
+		}
+	})
+}
+
+func TestALargeCutArrivesOverALinkOnWhichEveryPackIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, s := newWire(map[string]float64{"": 500e3})
+		var hot sync.WaitGroup
+		for range 8 {
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 4, blob.UsualPack) })
+		}
+		hot.Wait()
+	})
+}
