@@ -49,6 +49,8 @@ type Window struct {
 	size, widest float64
 	// late, unless it is 0, takes the place of a timeout: a transfer that takes longer counts as lost.
 	late time.Duration
+	// restarts has it begin narrow again with each run of large transfers, since the link may have narrowed in between.
+	restarts bool
 	// largestPack bounds [Window.PackSize].
 	largestPack int
 	// quickest is the store's own latency, and usual a running average with the queueing.
@@ -71,7 +73,7 @@ func NewTakeovers() *Window {
 
 // NewDeliveries returns a window for the cuts that go to one follower. It begins narrow, and so learns that follower's own latency first.
 func NewDeliveries() *Window {
-	return &Window{delay: takeoverDelay, late: followerAim, size: narrowest, widest: widest}
+	return &Window{delay: takeoverDelay, late: followerAim, restarts: true, size: narrowest, widest: widest}
 }
 
 // NewFetches returns a window that keeps fetches from timing out.
@@ -102,6 +104,9 @@ func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
 // Add queues a transfer.
 func (w *Window) Add(t *Transfer) {
 	queue := w.waiting[t.Rank]
+	if w.restarts && t.Rank == Large && w.flying[Large] == 0 && len(queue) == 0 {
+		w.size = narrowest
+	}
 	w.waiting[t.Rank] = slices.Insert(queue, sort.Search(len(queue), func(i int) bool { return queue[i].Due.After(t.Due) }), t)
 }
 

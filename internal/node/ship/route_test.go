@@ -14,6 +14,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
+// fullPack is the size of a pack whose last frame has taken it beyond the usual.
+const fullPack = blob.UsualPack + 4096
+
 // A wire carries the bodies of requests a piece at a time, first come first served, as a full link does.
 type wire struct {
 	// rates has the bytes a second of each host's link. Those without one share the owner's, whose key is "".
@@ -100,13 +103,13 @@ func TestSmallerCutsPassLargeOnesOnANarrowLink(t *testing.T) {
 		w, s := newWire(map[string]float64{"": 5e6})
 		var hot sync.WaitGroup
 		for range 4 {
-			hot.Go(func() { deliver(t, feedTo(s, "follower"), 40, blob.UsualPack) })
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 40, fullPack) })
 		}
 		time.Sleep(time.Minute)
 		w.mu.Lock()
 		w.crowd = 0
 		w.mu.Unlock()
-		small, middling := deliver(t, feedTo(s, "follower"), 1, 500e3), deliver(t, feedTo(s, "follower"), 2, blob.UsualPack)
+		small, middling := deliver(t, feedTo(s, "follower"), 1, 500e3), deliver(t, feedTo(s, "follower"), 2, fullPack)
 		if hot.Wait(); small > time.Second || middling > 10*time.Second || w.crowd > 3 {
 			t.Errorf("a small cut took %v and a middling one %v, beside %d requests", small, middling, w.crowd)
 		}
@@ -116,7 +119,7 @@ func TestSmallerCutsPassLargeOnesOnANarrowLink(t *testing.T) {
 func TestADeliveryThatAdvancesHasAllTheTimeThatItNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, s := newWire(map[string]float64{"": 200e3})
-		deliver(t, feedTo(s, "follower"), 2, blob.UsualPack)
+		deliver(t, feedTo(s, "follower"), 2, fullPack)
 	})
 }
 
@@ -131,10 +134,10 @@ func TestAFollowerIsBlamedOnlyIfAnotherDoesBetter(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			_, s := newWire(c.rates)
 			late := feedTo(s, "late")
-			if deliver(t, late, 8, blob.UsualPack); late.Blameless() {
+			if deliver(t, late, 8, fullPack); late.Blameless() {
 				t.Errorf("%s: it is excused, with no other to compare", name)
 			}
-			if deliver(t, feedTo(s, "other"), 8, blob.UsualPack); late.Blameless() != c.blameless {
+			if deliver(t, feedTo(s, "other"), 8, fullPack); late.Blameless() != c.blameless {
 				t.Errorf("%s: it is blameless: %t", name, !c.blameless)
 			}
 			if late.doubt(late.to()); late.Blameless() {
@@ -158,21 +161,41 @@ func TestACutStopsCountingWhileTheNextWaitsBehindACallToADeadHost(t *testing.T) 
 	})
 }
 
-func TestTheWindowClosesSoonAfterTheLinkHasNarrowed(t *testing.T) {
+func TestDeliveriesDoNotCrowdALinkThatHasNarrowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, s := newWire(map[string]float64{"": 1e9})
-		deliver(t, feedTo(s, "follower"), 100, blob.UsualPack)
-		w.rates[""] = 5e6
+		deliver(t, feedTo(s, "follower"), 100, fullPack)
+		if w.crowd != deliveryWidth {
+			t.Errorf("%d requests were in flight on a wide link", w.crowd)
+		}
+		w.rates[""], w.crowd = 5e6, 0
 		var hot sync.WaitGroup
 		for range 4 {
-			hot.Go(func() { deliver(t, feedTo(s, "follower"), 12, blob.UsualPack) })
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 12, fullPack) })
 		}
+		if hot.Wait(); w.crowd > 3 {
+			t.Errorf("%d requests were in flight", w.crowd)
+		}
+	})
+}
+
+func TestTheWindowClosesSoonIfTheLinkNarrowsInADelivery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := newWire(map[string]float64{"": 1e9})
+		var hot sync.WaitGroup
+		for range 4 {
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 40, fullPack) })
+		}
+		time.Sleep(300 * time.Millisecond)
+		w.mu.Lock()
+		w.rates[""] = 5e6
+		w.mu.Unlock()
 		time.Sleep(15 * time.Second)
 		w.mu.Lock()
-		flying := w.flying
+		flying, crowd := w.flying, w.crowd
 		w.mu.Unlock()
-		if hot.Wait(); flying > 3 || w.crowd > deliveryWidth+4 {
-			t.Errorf("%d requests are in flight, and there have been %d", flying, w.crowd)
+		if hot.Wait(); flying > 3 || crowd > deliveryWidth {
+			t.Errorf("%d requests are in flight, and there have been %d", flying, crowd)
 		}
 	})
 }
@@ -182,7 +205,7 @@ func TestALargeCutArrivesOverALinkOnWhichEveryPackIsLate(t *testing.T) {
 		_, s := newWire(map[string]float64{"": 500e3})
 		var hot sync.WaitGroup
 		for range 8 {
-			hot.Go(func() { deliver(t, feedTo(s, "follower"), 4, blob.UsualPack) })
+			hot.Go(func() { deliver(t, feedTo(s, "follower"), 4, fullPack) })
 		}
 		hot.Wait()
 	})
