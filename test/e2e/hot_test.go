@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -108,9 +109,15 @@ func TestAHotActorGoesOnFromItsFollowersCut(t *testing.T) {
 	t.Parallel()
 	a := startHot(t, "2", starved)
 	_, before := a.ahead()
-	if shown := a.c.Run("inspect", a.Name); before.CheckpointAgeMS <= *before.FollowerAgeMS || !strings.Contains(shown, "On its follower:") {
-		t.Errorf("a provisional cut is shown as saved, or not at all:\n%s", shown)
+	if before.CheckpointAgeMS <= *before.FollowerAgeMS {
+		t.Errorf("a provisional cut is shown as saved: %+v", before)
 	}
+	a.c.Eventually(func() error { // The commit of the agent's growth may hold the newest cut for a moment.
+		if shown := a.c.Run("inspect", a.Name); !strings.Contains(shown, "On its follower:") {
+			return fmt.Errorf("no provisional cut is shown:\n%s", shown)
+		}
+		return nil
+	})
 	for _, fault := range [][2]string{{"wipe", "start"}, {"pause", "resume"}, {"isolate", "heal"}} {
 		owner := a.expectAdoption(func(owner string) { a.c.Run("fault", fault[0], owner) })
 		a.c.Run("fault", fault[1], owner)
