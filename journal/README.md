@@ -30,6 +30,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [A cut that is cheap enough to take twice a second](cheap-cuts.md)
 - [Holding a cut of memory](holding-a-cut.md)
 - [What a cut costs a hot actor](hot-cuts.md)
+- [What a hot cut costs its owner and its follower](a-hot-cuts-processor-time.md)
 - [The pause of an actor that writes files](pause-of-writers.md)
 - [Pauses that actors see, and workers do not report](pauses-that-actors-see.md)
 - [The processor time of saving idle and typical actors](quiet-actors-processor-time.md)
