@@ -131,6 +131,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Version 5 on many machines](many-machines.md)
 - [Figures of large fleets, up to version 6](fleet-figures.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Five seconds on a busy fleet](five-seconds.md)
 - [How a call knows that work was lost](telling-of-losses.md)
 - [A lost zone](lost-zone.md)
 - [A drain with a deadline](spot-notice.md)
