@@ -25,6 +25,21 @@ type departure struct {
 	last *lastCut
 }
 
+// An unsentMark has the bytes that an instance had stored when the last round of its handover ended. The zero value is before the first.
+// Routine commits go on while a slow target warms, and what they store is not sent to that target. It must fetch that too before it runs the actor.
+type unsentMark struct {
+	set    bool
+	stored uint64
+}
+
+// since returns what has been stored after the mark, given all that the instance has stored.
+func (m unsentMark) since(stored uint64) uint64 {
+	if !m.set {
+		return 0
+	}
+	return stored - m.stored
+}
+
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
 type lastCut struct {
 	// quiet is called just before the actor stops.
@@ -104,6 +119,7 @@ func (s *submission) await(ctx context.Context) error {
 // and lets other cuts begin.
 func (in *Instance) endHandover(resume func() error) (err error) {
 	d := in.departure
+	in.unsent = unsentMark{}
 	if d != nil && d.last != nil {
 		d.last.giveUp(save.ErrCalledOff)
 		_ = d.last.awaitHeld(context.Background()) // Only a cut that is held can be called off.
@@ -142,14 +158,16 @@ func (in *Instance) Round(ctx context.Context, slowed bool, beside ship.Beside) 
 		in.unslow = in.tree.Slow()
 	}
 	var carried atomic.Uint64
+	unsent := in.unsent.since(in.readStatus().StoredBytes)
+	defer func() { in.unsent = unsentMark{true, in.readStatus().StoredBytes} }()
 	err := in.submit(ctx, &save.Job{Purpose: save.Round, Caller: caller{ctx: ctx, target: beside, carried: &carried}}).await(ctx)
 	if beside != nil && errors.Is(err, errNoCopyRoom) {
 		return 0, nil // The last cut then has it all, and the target tries that.
 	}
-	return carried.Load(), err
+	return carried.Load() + unsent, err
 }
 
-// Depart returns once [Instance.Cut] can begin at once, with about how many bytes that would store.
+// Depart returns once [Instance.Cut] can begin at once, with about how many bytes that would store, and the target lacks besides.
 // The actor's other cuts go on until then, and from then on none is taken until Round or Thaw.
 func (in *Instance) Depart(ctx context.Context) (uint64, error) {
 	ctx, cancel := in.bound(ctx)
@@ -160,7 +178,7 @@ func (in *Instance) Depart(ctx context.Context) (uint64, error) {
 	if err := in.flush(ctx); err != nil {
 		return 0, err
 	}
-	return in.unstored(ctx), nil
+	return in.unstored(ctx) + in.unsent.since(in.readStatus().StoredBytes), nil
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would make of that, as soon as
