@@ -122,7 +122,7 @@ func (p *Plan) LinkWanted(now time.Time) bool {
 	storesGrowth := slices.ContainsFunc(p.actors, func(a *Actor) bool { return a.commit != nil && a.growth() > burstSize })
 	return p.failovers > 0 || slices.ContainsFunc(p.actors, func(a *Actor) bool {
 		routine := max(a.size, a.delivered) <= a.repeated+burstSize
-		return a.sending(now) && !(routine && storesGrowth)
+		return a.sending(now) && (!routine || !storesGrowth)
 	})
 }
 
