@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// An actor is busy, or hot, from when it changes so many bytes a second until it changes three quarters of that.
+	// An actor is busy, or hot, from when it changes so many bytes a second until it changes seven eighths of that.
 	busyRate, hotRate = 1 << 20, heads.HotRate
 	// An actor that changes over raceRate outruns a move's rounds, unless those are so quick that slowing it costs little.
 	raceRate = 4 * hotRate
@@ -21,23 +21,32 @@ const (
 type pace struct {
 	rate, growth float64
 	largest      int64
-	samples      int
+	// samples counts those that the averages have, and waited those since.
+	samples, waited int
 }
 
-func exceeds(rate, limit float64, did bool) bool { return rate > limit || did && rate > limit*3/4 }
+func exceeds(rate, limit float64, did bool) bool { return rate > limit || did && rate > limit*7/8 }
 
-// notePace takes a sample, and reports whether the instance's pace is to be reported anew. It leaves out the first cut, which may be a full one,
-// and the wait for a cut that is late. Until the average has had its time, the instance does not say that it is not hot.
+// notePace takes a sample, and reports whether the instance's pace is to be reported anew. It leaves out the first cut, which may be a full one.
+// A cut's bytes are spread over the wait for it, up to paceSamples: a later cut hides what has been rewritten.
+// Until the average has had its time, the instance does not say that it is not hot.
 func (u *usage) notePace(s actor.Status) bool {
-	if u.checkpoints == 0 || u.late && s.Cuts == u.checkpoints {
+	if u.checkpoints == 0 {
 		return false
 	}
-	u.pace.rate += (float64(s.ChangedBytes-u.changed) - u.pace.rate) / paceSamples
+	if u.pace.waited++; s.Cuts == u.checkpoints && cutAge(s, u.sampled) > 0 {
+		return false
+	}
+	changed := float64(s.ChangedBytes-u.changed) / float64(min(u.pace.waited, paceSamples))
+	for ; u.pace.waited > 0; u.pace.waited-- {
+		u.pace.rate += (changed - u.pace.rate) / paceSamples
+		u.pace.growth -= u.pace.growth / paceSamples
+		u.pace.samples++
+	}
 	size := u.memory + u.disk
 	grown := max(0, size-cmp.Or(u.pace.largest, size))
-	u.pace.growth += (float64(grown) - u.pace.growth) / paceSamples
+	u.pace.growth += float64(grown) / paceSamples
 	u.pace.largest = max(u.pace.largest, size)
-	u.pace.samples++
 	wasBusy, wasHot := u.busy, u.hot != nil && *u.hot
 	u.busy = exceeds(u.pace.rate, busyRate, wasBusy)
 	hot := exceeds(u.pace.rate-u.pace.growth, hotRate, wasHot) // What it has only filled will not come again.

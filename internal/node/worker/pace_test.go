@@ -3,6 +3,7 @@ package worker
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -14,16 +15,17 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 	for name, c := range map[string]struct {
 		// It is cut every so many seconds, and has then changed so much.
 		period, changed uint64
-		late, busy, hot bool
+		busy, hot       bool
 	}{
-		"idle":                    {1, 4096, false, false, false},
-		"typical":                 {1, 11 * mib, false, true, false},
-		"typical, and seldom cut": {30, 330 * mib, false, true, false},
-		"hot":                     {2, 80 * mib, false, true, true},
-		"in bursts":               {60, 4096 * mib, false, true, true},
-		"hot, and stalled":        {200, 1024 * mib, true, true, true},
+		"idle":                    {1, 4096, false, false},
+		"typical":                 {1, 11 * mib, true, false},
+		"typical, and seldom cut": {30, 330 * mib, true, false},
+		"hot":                     {2, 80 * mib, true, true},
+		"hot, and small":          {3, 48 * mib, true, true},
+		"in bursts":               {60, 4096 * mib, true, true},
+		"hot, and stalled":        {200, 1024 * mib, true, true},
 	} {
-		u := usage{load: load{late: c.late}}
+		u := usage{sampled: time.Now()}
 		s := actor.Status{Cuts: 1, ChangedBytes: 1000 * mib, CutHolder: "ahead of the store"}
 		for second := uint64(1); second < 600; second++ {
 			if second%c.period == 0 {
@@ -39,12 +41,23 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 	}
 }
 
+func TestAnActorThatIsKnownToChangeNothingCoolsWithoutACut(t *testing.T) {
+	u := usage{load: load{hot: new(true)}, checkpoints: 1, pace: pace{rate: 10 * hotRate}, sampled: time.Now()}
+	for range 100 {
+		u.notePace(actor.Status{Cuts: 1, CutAt: u.sampled.Add(time.Second)})
+	}
+	if *u.hot {
+		t.Error("it is still hot")
+	}
+}
+
 func TestAnActorIsNotHotForFillingItsMemory(t *testing.T) {
 	u, s := usage{checkpoints: 1}, actor.Status{Cuts: 1}
 	for second := range 60 {
 		if u.memory = int64(min(second, 10)*100+1) << 20; second > 0 && second <= 10 {
 			s.ChangedBytes += 100 << 20
 		}
+		s.Cuts++
 		u.notePace(s)
 		if u.changed = s.ChangedBytes; u.hot != nil && *u.hot {
 			t.Fatalf("it is hot after %d s", second)

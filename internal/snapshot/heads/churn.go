@@ -2,14 +2,14 @@ package heads
 
 import "time"
 
-// HotRate is the bytes a second that a hot actor changes, in whole pages. That is twice the most for a typical one, whose 5 MiB are scattered.
-const HotRate = 20 << 20
+// HotRate is the bytes a second that a hot actor changes, in whole pages. The scattered 5 MiB of a typical one come to 11 at most.
+const HotRate = 13 << 20
 
 const (
 	// Below idleChurn an actor does little but tick.
 	idleChurn = 256 << 10
 	// A generation counts as at least so long, as a quick succession of small ones makes no actor hot.
-	shortestGeneration = 1600 * time.Millisecond
+	shortestGeneration = 2500 * time.Millisecond
 	// idleAge is the time without a commit after which an actor is idle, whatever it did before. The wait for its failover is part of that.
 	// One that was hot has hotAge, as its commits may be many minutes apart.
 	idleAge, hotAge = 2 * time.Minute, 20 * time.Minute
