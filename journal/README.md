@@ -120,6 +120,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Forks share their parent's blocks](forks-share-blocks.md)
 - [Loading a hot actor's volume](loading-volumes.md)
 - [A takeover's upload](takeover-upload.md)
+- [An upload that begins before the claim](early-uploads.md)
 - [One clock for a dead owner's cut](one-clock-for-a-cut.md)
 - [A follower's cut outranks its caches](follower-disk.md)
 - [Committing dense packs as they are, and large packs on S3](whole-packs.md)
