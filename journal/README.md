@@ -110,6 +110,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Rebuilding during the lease's wait](standbys.md)
 - [Keeping packs on the likely successor](followers.md)
 - [Followers on any S3 service](followers-on-s3.md)
+- [Scattering a death](scattering.md)
 - [A benchmark at the customer's size](true-benchmark.md)
 - [What real agents write](real-agents.md)
 - [Hot actors: to the store, or to the successor](hot-actors.md)

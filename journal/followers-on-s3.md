@@ -26,6 +26,8 @@ The directory remembers `--as-s3` by naming no `store-peers`, as a real one woul
 
 ### Dealing out followers
 
+[A later design](scattering.md) has replaced the rules of this section and the next two.
+
 | Option | Outcome |
 |---|---|
 | Every record names its follower | Not built: a write for each start, and 100,000 in a zone's loss |

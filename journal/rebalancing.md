@@ -17,6 +17,8 @@ The smallest actor that suffices goes, as a move costs its size. Moving the one 
 
 The simulator showed one fault: after a lost zone every survivor is full, and workers that joined were used for their relief while actors were still pending. Those now come first.
 
+Hot actors are [now moved](scattering.md#a-worker-that-cannot-keep-its-cuts-young) only while cuts are late, which has replaced the minute.
+
 ## Figures
 
 Simulated: 20 workers, 1,400 actors, 85% to 90% full, and every 2 s one actor quadruples while another shrinks. In 30 minutes 28 actors were moved, and no worker was ever over its memory by more than one such step.
