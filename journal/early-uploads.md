@@ -1,5 +1,7 @@
 # An upload that begins before the claim
 
+**It was built (c4752ac0 and c74ed8aa), and taken out again.** It gained half a second at most, which four deaths could not show for sure, where a hot actor waits 10 s. For that it broke the promise that a worker's key changes no other worker's actor, had already had one hole, and made each false alarm send gigabytes from a saturated worker's followers.
+
 ## Problem
 
 A follower could store its cut only once it had claimed the head, 1.5 s after the death, although it knows of the silence after 0.6 s. The link, which bounds a large upload, stood idle meanwhile.

@@ -57,7 +57,7 @@ The branch `tried/takeover-upload` (9e36e362) has each behind a switch, and `riv
 Uploads on S3 ran at 185 and 290 MB/s before, at 325 and 365 as kept, and at 450 with merging. Deaths that had nothing to upload are left out.
 Where the store's three copies share the cores, each byte costs more than its encoding, so merging may be the better choice there. These runs are too few to tell. The branch also has a rule that merges only while the link is what the upload waits for. It was never run, and is the next thing to try.
 
-Beginning early was the quickest in most deaths, though in the second death of the first table the actor first ran after 3.0 s in place of 1.7. It was [built later](early-uploads.md).
+Beginning early was the quickest in most deaths, though in the second death of the first table the actor first ran after 3.0 s in place of 1.7. It was [built later, and taken out again](early-uploads.md).
 
 ## On a crowded successor
 

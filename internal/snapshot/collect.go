@@ -325,8 +325,8 @@ func (w *Writer) Sweep(ctx context.Context) (err error) {
 	// After a recovery the head may keep generations that the ledger has finished with.
 	unknown := slices.DeleteFunc(h.Manifests(), func(ref format.Ref) bool { return h.Recovery == "" && w.wrote(ref.Key) })
 	err = gc.UnlessUnwarranted(w.repo.GC.SweepKeys(ctx, warrant, keys, h, unknown, followed, func(key string) bool {
-		// A commit of this writer has fenced any other writer of its epoch, but not a follower's upload of the next generation.
-		return h.InFlight(key) && (h.MayAdopt(key) || !committed && !w.wrote(key))
+		// A commit of this writer has fenced any other writer of its epoch.
+		return h.InFlight(key) && !committed && !w.wrote(key)
 	}))
 	return w.repo.GC.OrSweeper(ctx, w.id, err)
 }

@@ -16,26 +16,17 @@ import (
 // It shares the packs that the head's newest generation reads, and copies the live pages of all others, from the cache or else the store.
 // Like any upload, it leaves the store its margin. It returns p with the new manifest, for [heads.Table.Adopt]. Any goroutine may call it.
 func (s *Cache) Store(ctx context.Context, claimed heads.Head, p heads.Provisional, uploads blob.Link) (heads.Provisional, Stats, error) {
-	u, err := s.upload(ctx, claimed, p, uploads, func(*Writer) {})
-	if err != nil {
+	if err := claimed.Locked(); err != nil {
 		return p, Stats{}, err
 	}
-	return s.noteStored(p, u), u.Stats, nil
-}
-
-// upload stores p as the next generation of h. It calls prepare with its writer, before that has named any key.
-func (s *Cache) upload(ctx context.Context, h heads.Head, p heads.Provisional, uploads blob.Link, prepare func(*Writer)) (*Upload, error) {
-	if err := h.Locked(); err != nil {
-		return nil, err
-	}
-	repo := s.repo.on(s.repo.Packs.WithRing(h.Ring).WithUploads(uploads))
+	repo := s.repo.on(s.repo.Packs.WithRing(claimed.Ring).WithUploads(uploads))
 	g, err := repo.Packs.Open(ctx, p.Manifest)
 	if err != nil {
-		return nil, fmt.Errorf("read the follower's cut: %w", err)
+		return p, Stats{}, fmt.Errorf("read the follower's cut: %w", err)
 	}
-	base, lost, err := repo.soundBase(ctx, h)
+	base, lost, err := repo.soundBase(ctx, claimed)
 	if err != nil {
-		return nil, err
+		return p, Stats{}, err
 	}
 	from := &baseline{manifest: g.Manifest, layers: g.Layers, index: g.Index}
 	emptied := from.beyond(base)
@@ -45,25 +36,24 @@ func (s *Cache) upload(ctx context.Context, h heads.Head, p heads.Provisional, u
 		cut.Changes = append(cut.Changes, page.Change{Space: name})
 	}
 
-	w := repo.writerOn(heads.Tagged{Head: h}, h.Ring, base)
-	prepare(w)
+	w := repo.writerOn(heads.Tagged{Head: claimed}, claimed.Ring, base)
 	repo.learnMargins(ctx)
 	w.short.Store(repo.Room(ctx) >= blob.Short)
-	return w.store(ctx, base, p.Generation, from.since(base, emptied, cut), func(packer *packer) (*draft, error) {
+	u, err := w.store(ctx, base, p.Generation, from.since(base, emptied, cut), func(packer *packer) (*draft, error) {
 		packer.uploads.SetLimit(takeoverUploads)
 		d := from.draft(format.Index{})
 		// The link bounds a takeover, so it sends fewer dead pages than a checkpoint. See journal/takeover-upload.md.
 		_, err := d.empty(packer, emptied, w.deadPercent(packer)/2)
 		return d, err
 	})
-}
-
-// noteStored returns p with the manifest of its upload u.
-func (s *Cache) noteStored(p heads.Provisional, u *Upload) heads.Provisional {
+	if err != nil {
+		return p, Stats{}, err
+	}
+	p.Manifest = u.ref
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stored, p.Manifest = u, u.ref
-	return p
+	s.stored = u
+	return p, u.Stats, nil
 }
 
 // TakeStored returns, once, the index of the generation at manifest if [Cache.Store] has made that, and otherwise nil.

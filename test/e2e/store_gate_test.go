@@ -20,8 +20,6 @@ import (
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/network/networktest"
-	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
 // A passage says which of a worker's calls reach the store.
@@ -33,7 +31,6 @@ const (
 	holdPacks
 	// holdHeads is holdPacks, and from the first upload on keeps the reads of heads waiting too. A follower has claimed
 	// the head by then, and takes that for an outage, so the deadline of its adoption never passes.
-	// An upload before the claim is refused, as by a store of an earlier release.
 	holdHeads
 	// refusePacks fails uploads.
 	refusePacks
@@ -95,9 +92,6 @@ func (g *storeGate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			if ofHead && r.Method == http.MethodPut {
 				g.swapped.Store(true)
 			}
-			return
-		case p == holdHeads && uploads && heads.IsEarly(r.URL.Path):
-			http.Error(w, "<Error><Code>"+blob.NotOwnerCode+"</Code></Error>", http.StatusForbidden)
 			return
 		case p == holdHeads && uploads:
 			g.claimed.Store(true)

@@ -90,9 +90,6 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if plan.Uncommitted {
 		in.twin = saved.AwaitCommit()
 	}
-	if plan.Uncommitted && !plan.Final {
-		in.host.replicas.StoreEarly(in.ctx, plan.Head, in.host.config.Node)
-	}
 	in.rebuiltFrom = saved
 	in.record.Files = saved.Manifest.Footprint.Files
 	in.warmCopy.TopUp(ctx, saved)

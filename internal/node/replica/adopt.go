@@ -14,7 +14,6 @@ import (
 	"github.com/stet-run/stet/internal/base/chans"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/node/restore"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/heads"
@@ -183,20 +182,11 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	defer s.Scheduler.FailingOver()()
 	var stored heads.Provisional
 	var stats snapshot.Stats
-	var place *restore.Takeover
+	upload := s.Wave.NewTakeover(s.Scheduler.Takeovers, c.cache.Spooled())
+	defer upload.Done()
 	group, storing := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		if e := c.awaitEarly(storing, claimed, cut); e != nil {
-			var taken bool
-			if stored, stats, taken = e.Take(claimed, cut); taken {
-				place = e.place
-				return nil
-			}
-			s.discard(e)
-		}
-		place = s.Wave.NewTakeover(s.Scheduler.Takeovers, c.cache.Spooled())
-		defer place.Done()
-		stored, stats, err = c.cache.Store(place.Ranked(storing), claimed, cut, place)
+		stored, stats, err = c.cache.Store(upload.Ranked(storing), claimed, cut, upload)
 		return err
 	})
 	group.Go(func() error { return s.StoreHostFiles(storing, hostFiles) })
@@ -205,6 +195,6 @@ func (s *Set) StoreCut(ctx context.Context, claimed heads.Head, cut heads.Provis
 	} else if err != nil {
 		return cut, err
 	}
-	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond), "waits", place)
+	slog.Info("uploaded a provisional cut", "id", claimed.ID, "generation", cut.Generation, "bytes", stats.StoredBytes, "took", time.Since(began).Round(100*time.Microsecond), "waits", upload)
 	return stored, nil
 }

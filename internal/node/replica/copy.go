@@ -56,8 +56,6 @@ type Copy struct {
 	mirror mirror
 	// adopting is the last epoch of which a cut has begun to be stored. That instance is over, so its late offers replace nothing.
 	adopting atomic.Uint64
-	// early is nil unless its cut's upload has begun with a standby, and nobody has asked for that.
-	early atomic.Pointer[earlyUpload]
 
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
 	cache    *snapshot.Cache

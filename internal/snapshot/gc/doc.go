@@ -21,11 +21,10 @@ package gc
 // store is short of room. That pace doubles for each two minutes that a sweep has waited.
 //
 // A sweep lists an actor's keys, then reads its head, then deletes what the head does not reach, other than uploads of the
-// running epoch that may still commit. Those include a follower's early upload, until the head has used its generation's
-// number. A worker sweeps an actor 15 s after its instance has ended, unless it runs on elsewhere and that instance had swept.
-// That takes the uploads that were under way, and collects an actor that is never awake for long. In case it does not live that
-// long, the leader sweeps the actors that it has lately removed again, 15 s after any lease has begun or ended. It also lists
-// all of data/, at 1,000 objects a second, when its term begins and then with six hours' rest.
+// running epoch that may still commit. A worker sweeps an actor 15 s after its instance has ended, unless it runs on elsewhere
+// and that instance had swept. That takes the uploads that were under way, and collects an actor that is never awake for long.
+// In case it does not live that long, the leader sweeps the actors that it has lately removed again, 15 s after any lease has
+// begun or ended. It also lists all of data/, at 1,000 objects a second, when its term begins and then with six hours' rest.
 //
 // A fork keeps the generation that it began from, until it reads nothing of it. A removed fork keeps only what its own forks
 // read, and narrows its pin to that. If they read nothing of its own, and it has only one, it hands that one to its parent. So

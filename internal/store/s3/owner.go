@@ -14,7 +14,6 @@ import (
 )
 
 // This file holds a worker to the actors whose heads name it. It takes another's head only with a controller's grant.
-// Before that it may only store and delete the packs of its own early upload, which no generation reads.
 // A commit is judged by this node's own copy of the head, so it waits for no other node unless that is missing or behind.
 
 var errNotOwner = &apiError{http.StatusForbidden, blob.NotOwnerCode, "a worker changes only its own actors and imports, and stores a host file only with proof of its hash"}
@@ -63,7 +62,7 @@ func (q *request) permitChange(name string, does action) error {
 	case name:
 		return q.refuse()
 	default:
-		return q.permitOwner(name, catalog.ObjectKey(q.bucket, head), does)
+		return q.permitOwner(catalog.ObjectKey(q.bucket, head), does)
 	}
 }
 
@@ -81,11 +80,9 @@ func (q *request) permitUnfinished(name string) error {
 	return q.refuse()
 }
 
-// permitOwner judges a change of the object with a name, by the head at key.
-func (q *request) permitOwner(name, key string, does action) error {
-	permits := func(t heads.Title) bool { return t.Owner.Node == q.worker || t.LeavesTo(q.worker, name) }
+func (q *request) permitOwner(key string, does action) error {
 	if head, found := q.backend.Peek(key); found && does == write {
-		if t, err := q.titleOf(key, head); err == nil && permits(t) {
+		if t, err := q.titleOf(key, head); err == nil && t.Owner.Node == q.worker {
 			return nil
 		}
 	}
@@ -95,7 +92,7 @@ func (q *request) permitOwner(name, key string, does action) error {
 	} else if err != nil {
 		return err
 	}
-	if t, err := q.titleOf(key, head); err != nil || permits(t) {
+	if t, err := q.titleOf(key, head); err != nil || t.Owner.Node == q.worker {
 		return err
 	}
 	return q.refuse()
@@ -145,7 +142,7 @@ func (q *request) permitCommit(in blob.Entry, c catalog.Command) (err error) {
 	}
 	judge := func(name string, does action) {
 		if _, head := format.HeadOf(name); err == nil && (head == "" || head == name || !judged[head]) {
-			err, judged[head] = q.permitChange(name, does), !heads.IsEarly(name) // Leave for such a key shows no ownership.
+			err, judged[head] = q.permitChange(name, does), true
 		}
 	}
 	if len(in.Pack) > 0 {
