@@ -47,7 +47,7 @@ func (h *handover) begin() {
 		return
 	}
 	h.warm(func() { // The bulk goes first, while routine checkpoints go on.
-		h.rounds = rounds{began: h.node.now, slowed: h.order.Races && h.warms} // Only a warming shows that the store works.
+		h.rounds.began = h.node.now
 		h.round()
 	})
 }

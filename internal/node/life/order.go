@@ -54,8 +54,6 @@ type Order struct {
 	ToAddress string
 	// IfIdle makes a Stop fail if the actor is busy.
 	IfIdle bool
-	// Races says that a round at full speed would leave as much as it has carried. A move then slows the actor from its first.
-	Races bool
 	// Unasked marks a Stop or a ForceStop of an actor that nobody has asked to rest, after which the actor may run again at once.
 	Unasked bool
 	// OrExit lets a Stop or a ForceStop end an actor whose processes cannot be saved, provided that its files can be.

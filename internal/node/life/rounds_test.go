@@ -1,7 +1,6 @@
 package life
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -89,15 +88,5 @@ func TestNorIsABurstThatBeginsWhileTheMoveWaitsForItsTurn(t *testing.T) {
 	got := stepsUntilCut(t, heads.Owner{Node: "v", Lease: "m"}, 50*time.Millisecond, 1<<20, 1<<20, 900<<20, 900<<20, 1<<20, 1<<20)
 	if !slices.Equal(got, []StepKind{Warm, Round, Warm, Depart, "turn", Depart, Round, Warm, Depart, "turn", Depart, Cut}) {
 		t.Errorf("it takes %v", got)
-	}
-}
-
-func TestAnActorThatRacesIsSlowedFromItsFirstRoundIfTheStoreWorks(t *testing.T) {
-	for warming, want := range map[error]bool{nil: true, context.DeadlineExceeded: false} {
-		n := stopping(&Order{To: heads.Owner{Node: "v", Lease: "m"}, Races: true})
-		n.Done(0, n.Ready(0).Steps[0], Result{Err: warming})
-		if step := n.Ready(0).Steps[0]; step.Kind != Round || step.Slowed != want {
-			t.Errorf("after a warming with the error %v comes %+v", warming, step)
-		}
 	}
 }

@@ -67,7 +67,7 @@ func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) 
 	}
 	return s.obey(ctx, &life.Order{
 		Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress,
-		IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun, Races: s.worker.races(m.Id), OrExit: m.OrExit, Unasked: m.Unasked,
+		IfIdle: m.Mode == v1.StopRequest_MODE_IDLE, IfUnrun: ifUnrun, OrExit: m.OrExit, Unasked: m.Unasked,
 	})
 }
 

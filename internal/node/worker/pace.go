@@ -10,8 +10,6 @@ import (
 const (
 	// An actor is busy, or hot, from when it changes so many bytes a second until it changes seven eighths of that.
 	busyRate, hotRate = 1 << 20, heads.HotRate
-	// An actor that changes over raceRate outruns a move's rounds, unless those are so quick that slowing it costs little.
-	raceRate = 4 * hotRate
 	// Those rates, and the load on a worker's processors, are averages over about so many seconds.
 	// So an actor that works in bursts stays hot between them.
 	paceSamples = 30
@@ -55,12 +53,4 @@ func (u *usage) notePace(s actor.Status) bool {
 	}
 	u.hot = &hot
 	return true
-}
-
-// races reports whether an actor changes more than a move's rounds could keep up with.
-func (w *worker) races(id string) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	r := w.running[id]
-	return r != nil && r.usage.pace.rate > raceRate
 }
