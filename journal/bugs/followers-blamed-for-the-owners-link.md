@@ -6,6 +6,8 @@
 
 **Fix.** A follower lags only if it refuses a cut, or falls behind its share of [a pace](../admitting-cuts.md). It is not blamed while it answers, and takes packs at least half as fast as the owner's other followers.
 
+A tester found that the first form of this fix kept a follower that had just turned slow for 16 s in place of 8, as its rate changed only when a pack arrived. Packs that are overdue now lower it too.
+
 **Cost.** A follower that takes 40 MB/s is kept, though another might be quicker. An owner that has sent large cuts to only one follower in the last minute cannot compare, and still blames it.
 
-**Tests.** `TestAFollowerLagsByItsPaceAndNotByTheSizeOfTheCut`, `TestAFollowerDoesNotLagForTheOwnersOtherDeliveries` and `TestAFollowerIsBlamedOnlyIfAnotherDoesBetter`.
+**Tests.** `TestAFollowerLagsByItsPaceAndNotByTheSizeOfTheCut`, `TestAFollowerDoesNotLagForTheOwnersOtherDeliveries`, `TestAFollowerThatTurnsSlowIsBlamedBeforeItsNextPackArrives` and `TestAFollowerIsBlamedOnlyIfAnotherDoesBetter`.

@@ -25,6 +25,8 @@ type route struct {
 
 	mu   sync.Mutex // guards the rest
 	pace meter
+	// flying is the bytes of the large packs that are on their way.
+	flying int64
 	// measured is when a large pack last arrived, or zero.
 	measured time.Time
 }
@@ -89,9 +91,11 @@ func (r *route) measure(size int64) (end func(arrived bool)) {
 		r.pace.sent, r.pace.busy = 0, 0
 	}
 	r.pace.begin()
+	r.flying += size
 	return func(arrived bool) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.flying -= size
 		if r.pace.busy > rateSpan {
 			r.pace.sent, r.pace.busy = r.pace.sent/2, r.pace.busy/2
 		}
@@ -105,13 +109,18 @@ func (r *route) measure(size int64) (end func(arrived bool)) {
 }
 
 // rate returns the bytes a second at which large packs have arrived of late, or 0 if that is unknown.
+// While none of those on their way arrives, it is no more than if all arrived now.
 func (r *route) rate() float64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.measured) > rateLife {
 		return 0
 	}
-	return float64(r.pace.sent) / r.pace.busy.Seconds()
+	rate := float64(r.pace.sent) / r.pace.busy.Seconds()
+	if r.flying > 0 {
+		rate = min(rate, float64(r.flying)/time.Since(r.pace.since).Seconds())
+	}
+	return rate
 }
 
 // keepsPace reports whether the follower takes large packs at least half as fast as any other does. It is false unless both are known.

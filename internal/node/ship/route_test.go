@@ -210,3 +210,19 @@ func TestALargeCutArrivesOverALinkOnWhichEveryPackIsLate(t *testing.T) {
 		hot.Wait()
 	})
 }
+
+func TestAFollowerThatTurnsSlowIsBlamedBeforeItsNextPackArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := newWire(map[string]float64{"": 100e6, "late": 100e6})
+		late := feedTo(s, "late")
+		deliver(t, late, 100, fullPack)
+		deliver(t, feedTo(s, "other"), 100, fullPack)
+		w.rates["late"] = 1e6
+		var sending sync.WaitGroup
+		sending.Go(func() { deliver(t, late, 1, fullPack) })
+		if time.Sleep(time.Second); late.Blameless() {
+			t.Error("its earlier rate excuses it")
+		}
+		sending.Wait()
+	})
+}
