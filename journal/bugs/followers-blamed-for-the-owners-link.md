@@ -8,6 +8,6 @@
 
 A tester found that the first form of this fix kept a follower that had just turned slow for 16 s in place of 8, as its rate changed only when a pack arrived. Packs that are overdue now lower it too.
 
-**Cost.** A follower that takes 40 MB/s is kept, though another might be quicker. An owner that has sent large cuts to only one follower in the last minute cannot compare, and still blames it.
+**Cost.** A follower that turns slow is replaced after 10 to 12 s, against 8, since its earlier pace counts for up to 3 s. One that takes 40 MB/s is kept, though another might be quicker. An owner that has sent large cuts to only one follower in the last minute cannot compare, and still blames it.
 
 **Tests.** `TestAFollowerLagsByItsPaceAndNotByTheSizeOfTheCut`, `TestAFollowerDoesNotLagForTheOwnersOtherDeliveries`, `TestAFollowerThatTurnsSlowIsBlamedBeforeItsNextPackArrives` and `TestAFollowerIsBlamedOnlyIfAnotherDoesBetter`.
