@@ -129,6 +129,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Three hot actors on one disk](three-hot-actors.md)
 - [Loading memory on demand](memory-on-demand.md)
 - [Warming the target of a move](warm-moves.md)
+- [Short blackouts, and drains that end](short-blackouts.md)
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
 - [Version 5 on many machines](many-machines.md)
 - [Figures of large fleets, up to version 6](fleet-figures.md)
