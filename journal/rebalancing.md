@@ -17,7 +17,7 @@ The smallest actor that suffices goes, as a move costs its size. Moving the one 
 
 The simulator showed one fault: after a lost zone every survivor is full, and workers that joined were used for their relief while actors were still pending. Those now come first.
 
-Hot actors are [now moved](scattering.md#a-worker-that-cannot-keep-its-cuts-young) only while cuts are late, which has replaced the minute.
+[A worker whose cuts are late](scattering.md#a-worker-that-cannot-keep-its-cuts-young) has since been added.
 
 ## Figures
 

@@ -80,5 +80,6 @@ We looked for a way in which a change gives up the old follower's cut, and found
 
 ## A worker that cannot keep its cuts young
 
-One whose cuts are late, and which is saturated, crowded or has over four hot actors, gets no new actors. After 10 s it gives up a busy one every 10 s, to a worker that would stay under 57% and has no late cut. So nothing moves when all are busy.
-At first a saturated worker moved hot actors too. On nine machines one such round took 79 s, so they now leave only from among too many.
+One whose cuts are late, and which is saturated or crowded, gets no new actors. After 10 s it gives up a busy one every 10 s, to a worker that would stay under 57% and has no late cut. So nothing moves when all are busy.
+At first a saturated worker moved hot actors too. On nine machines one such round took 79 s, so they leave only from among over four, as before.
+We also made that wait for late cuts. But five hot actors share one `bandwidth`, so their commits grow old while their followers' cuts are young, and a test of that failed. It is as it was.

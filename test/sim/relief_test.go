@@ -68,20 +68,15 @@ func TestNoWorkerRunsOutOfMemoryWhileActorsGrowAndShrink(t *testing.T) {
 	t.Logf("%d moves", epochs(s)-before)
 }
 
-func TestHotActorsWhoseCutsStayLateAreSpreadOnce(t *testing.T) {
+func TestActorsThatStayHotAreSpreadOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		workers, hot, moves int
 		lasts               time.Duration
-	}{"a burst": {6, 10, 0, 8 * time.Second}, "room for all": {6, 10, 6, time.Hour}, "too many for all": {2, 13, 6, time.Hour}} {
+	}{"a burst": {6, 10, 0, 50 * time.Second}, "room for all": {6, 10, 6, time.Hour}, "too many for all": {2, 13, 6, time.Hour}} {
 		s := saved(1, c.workers, c.workers*20)
 		w, before := s.Workers[0], epochs(s)
 		hot := w.Actors()[:c.hot]
 		s.Hot = func(id string) bool { return slices.Contains(hot, id) }
-		w.run.changed()
-		if s.Run(time.Minute); epochs(s) != before {
-			t.Errorf("%s: actors with young cuts are moved", name)
-		}
-		s.Behind = func(on *Worker, id string) bool { return on == w && s.Hot(id) }
 		w.run.changed()
 		s.Run(c.lasts)
 		hot = nil

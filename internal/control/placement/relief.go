@@ -16,13 +16,14 @@ const (
 	unstrained strain = iota
 	shortOfMemory
 	notSaving
+	tooHot
 	overloaded
 )
 
 const (
 	// A worker is short of memory with less than scant percent free, until it has ample again.
 	scant, ample = 4, 7
-	// More than mostHot hot actors can fill a worker's link or disk before its processors.
+	// mostHot is how many hot actors a worker may keep, however few the others have. They share its bandwidth.
 	mostHot = 4
 	// reliefGap lets a worker's figures show the last move, and reliefRest spaces the searches that find nothing.
 	reliefGap, reliefRest = 2 * time.Second, 10 * time.Second
@@ -31,12 +32,13 @@ const (
 )
 
 var strains = [...]struct {
-	// after is for how long it must have lasted. A failover makes cuts late for a while, and workers find a slow store one after another.
+	// after is for how long it must have lasted. A build makes an actor hot for a while, a failover makes cuts late, and workers find a slow store one after another.
 	after time.Duration
 	text  string
 }{
 	shortOfMemory: {reliefGap, "it is short of memory"},
 	notSaving:     {patience, "its actors go unsaved"},
+	tooHot:        {time.Minute, ""},
 	overloaded:    {reliefRest, "it has too much to do to keep its actors' cuts young"},
 }
 
@@ -51,7 +53,9 @@ func (s *Scheduler) judgeStrain(n *node) strain {
 		return shortOfMemory
 	case n.unsaved > 0 && (n.strain == notSaving || 4*n.unsaved >= len(n.current.running)):
 		return notSaving
-	case n.late > 0 && (s.overfull(n) || n.hot > mostHot):
+	case n.hot > mostHot:
+		return tooHot
+	case n.late > 0 && s.overfull(n):
 		return overloaded
 	}
 	return unstrained
@@ -86,7 +90,7 @@ func (s *Scheduler) relieve(n *node) {
 	if n.strain == unstrained || s.now < n.reliefAt || n.sheds() || n.StoreAway || !s.Warm() || !s.answers(n.current) {
 		return
 	}
-	if s.survey().room < s.pending() || n.strain == overloaded && s.Storm() { // Actors that run nowhere come first.
+	if s.survey().room < s.pending() || n.strain >= tooHot && s.Storm() { // Actors that run nowhere come first.
 		return
 	}
 	n.reliefAt = s.now + n.strain.gap()
@@ -110,7 +114,9 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 		relieves := func(to *node) bool {
 			// An actor cannot come back from a richer processor, so only its safety takes it to another kind.
 			return to.freeAfter(to.incomingMemory+to.memoryFor(need), ample) >= 0 && to.unsaved == 0 && !to.busy() && !to.Next && !to.cleared && s.now >= to.slowUntil &&
-				(n.strain != overloaded || to.unburdens(n, a) && s.crowding(to, to.incomingMemory+need.memory) == 0 && to.Processor == n.Processor) && to.clashes(need.slots) == 0
+				(n.strain != tooHot || to.hot+to.incomingHot+1 < n.hot) &&
+				(n.strain != overloaded || to.hasTimeForAnother() && s.crowding(to, to.incomingMemory+need.memory) == 0) &&
+				(n.strain < tooHot || to.Processor == n.Processor) && to.clashes(need.slots) == 0
 		}
 		if to := s.cheapest(need, relieves); to != nil {
 			if to.Processor != n.Processor {
@@ -123,33 +129,25 @@ func (s *Scheduler) findRelief(n *node) (*actor, *node) {
 	return nil, nil
 }
 
-// unburdens reports whether a worker would keep its cuts young with an actor of the overloaded worker from.
+// hasTimeForAnother reports whether a worker would keep its cuts young with one more busy actor.
 // Its load may not yet show the last that it was given, so its actors are counted too.
-func (n *node) unburdens(from *node, a *actor) bool {
-	var added share
-	added.add(a, 1)
+func (n *node) hasTimeForAnother() bool {
 	own := share{busy: n.working + n.incoming, hot: n.hot + n.incomingHot}
-	load := max(n.load(), n.part(own.cores())) + n.part(added.cores())
-	return n.late == 0 && load <= Saturation-loadStep && (!a.hot || own.hot+1 < from.hot)
+	return n.late == 0 && max(n.load(), n.part(own.cores()))+n.part(busyCores) <= Saturation-loadStep
 }
 
 // movable returns the actors whose leaving would help a worker, best first: the smallest that suffices, or else the largest.
-// A hot actor's move is much work for a worker that has too much, so it goes last, and only from among too many.
+// A hot actor's move is much work for a worker that has too much, so it leaves only from among too many.
 func (s *Scheduler) movable(n *node) []*actor {
-	overfull := s.overfull(n)
-	helps := func(a *actor) bool { return a.hot && n.hot > mostHot || !a.hot && a.busy && overfull }
 	all := slices.DeleteFunc(n.current.running.sorted(), func(a *actor) bool {
 		return a.command != nil || a.request != nil || s.wantsRest(a) || s.now < a.settlesUntil || n.strain == notSaving && !a.unsaved ||
-			n.strain == overloaded && !helps(a)
+			n.strain == tooHot && !a.hot || n.strain == overloaded && (a.hot || !a.busy)
 	})
 	var lack int64
 	if n.strain == shortOfMemory {
 		lack = -n.freeAfter(0, ample)
 	}
 	slices.SortStableFunc(all, func(a, b *actor) int {
-		if n.strain == overloaded && a.hot != b.hot {
-			return flag(a.hot) - flag(b.hot)
-		}
 		return cmp.Or(cmp.Compare(min(b.memory, lack), min(a.memory, lack)), cmp.Compare(a.memory, b.memory))
 	})
 	return all
