@@ -71,6 +71,7 @@ All now use `heads.HotRate`. The worker averages over 30 s, so an agent that bur
 
 **We first kept 10 MiB/s, and typical agents stayed hot.** They write 5 MiB/s, but their cuts hold 6 to 11 in whole pages. And filling a GiB made any actor hot for a minute. So what an actor adds to its largest size is left out.
 We then tried 20, but an agent of 64 MiB that writes 48 MiB/s has cuts of only 19, and waited minutes for its mirror. The rate is 13.
+A small actor's cut can hold no more than all of it, however late. So a cut of half its memory counts as one interval's, and at once.
 `sched.hotPace` and `replica.hotCut` still have their own thresholds, and a typical agent is near both.
 
 ## Whose fault a late cut is

@@ -31,7 +31,7 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 			if second%c.period == 0 {
 				s.Cuts, s.ChangedBytes = s.Cuts+1, s.ChangedBytes+c.changed
 			}
-			u.notePace(s)
+			u.notePace(s, 5*time.Second)
 			u.checkpoints, u.changed = s.Cuts, s.ChangedBytes
 			hot := u.hot != nil && *u.hot
 			if hot && !c.hot || second < paceSamples && u.hot != nil && !hot || second > 200 && (u.hot == nil || hot != c.hot || u.busy != c.busy) {
@@ -44,10 +44,23 @@ func TestAnActorIsHotByItsBytesASecond(t *testing.T) {
 func TestAnActorThatIsKnownToChangeNothingCoolsWithoutACut(t *testing.T) {
 	u := usage{load: load{hot: new(true)}, checkpoints: 1, pace: pace{rate: 10 * hotRate}, sampled: time.Now()}
 	for range 100 {
-		u.notePace(actor.Status{Cuts: 1, CutAt: u.sampled.Add(time.Second)})
+		u.notePace(actor.Status{Cuts: 1, CutAt: u.sampled.Add(time.Second)}, 5*time.Second)
 	}
 	if *u.hot {
 		t.Error("it is still hot")
+	}
+}
+
+func TestAnActorThatRewritesAllItsMemoryInEachIntervalIsHotAtOnce(t *testing.T) {
+	u, s := usage{load: load{memory: 18 << 20}, checkpoints: 1, sampled: time.Now()}, actor.Status{Cuts: 1}
+	for second := 1; second < 100; second++ {
+		if second%3 == 0 { // Its cuts are late.
+			s.Cuts, s.ChangedBytes = s.Cuts+1, s.ChangedBytes+16<<20
+		}
+		u.notePace(s, time.Second)
+		if u.checkpoints, u.changed = s.Cuts, s.ChangedBytes; second >= 3 && (u.hot == nil || !*u.hot) {
+			t.Fatalf("it is not hot after %d s", second)
+		}
 	}
 }
 
@@ -58,7 +71,7 @@ func TestAnActorIsNotHotForFillingItsMemory(t *testing.T) {
 			s.ChangedBytes += 100 << 20
 		}
 		s.Cuts++
-		u.notePace(s)
+		u.notePace(s, 5*time.Second)
 		if u.changed = s.ChangedBytes; u.hot != nil && *u.hot {
 			t.Fatalf("it is hot after %d s", second)
 		}

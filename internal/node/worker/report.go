@@ -205,7 +205,7 @@ func (w *worker) watchUsage() error {
 				u.late = late
 				w.version++
 			}
-			if u.notePace(s) {
+			if u.notePace(s, r.Spec().Interval) {
 				w.version++
 			}
 			if s.Needs != u.needs || s.CutHolder != u.cutHolder {
