@@ -133,6 +133,7 @@ The journal's authors, testers and reviewers were language models. An "independe
 - [Draining a fleet, and storms on a slow store](fleet-drain.md)
 - [Version 5 on many machines](many-machines.md)
 - [Figures of large fleets, up to version 6](fleet-figures.md)
+- [Where the time went in version 7](where-the-time-went.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Five seconds on a busy fleet](five-seconds.md)
 - [How a call knows that work was lost](telling-of-losses.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Six bursting agents beside 24 others](where-the-time-goes.md#bursts), with all roles on one disk, lost 28 to 73 s at worst, and typical actors' cuts aged by up to 54 s. We suspected the spool: one more copy of each burst, in dirty pages.
+[Six bursting agents beside 24 others](where-the-time-went.md#bursts), with all roles on one disk, lost 28 to 73 s at worst, and typical actors' cuts aged by up to 54 s. We suspected the spool: one more copy of each burst, in dirty pages.
 
 ## What was measured
 

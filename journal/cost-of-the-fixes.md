@@ -162,7 +162,7 @@ d18bb8b5 and b8b307a4 ran alternately, three times each, on an otherwise idle vi
 
 All six of the hot agent's deaths lost more than five of d18bb8b5's six, by about a second. At its oldest cut the two are alike, so the moments of the deaths may explain it. It was not traced.
 
-[More deaths](where-the-time-goes.md#the-second-that-de328d9d-seemed-to-cost) showed that this was chance.
+[More deaths](where-the-time-went.md#the-second-that-de328d9d-seemed-to-cost) showed that this was chance.
 
 ## The one save path
 
@@ -182,7 +182,7 @@ Each build ran in turn with d18bb8b5, three times, on an otherwise idle virtual 
 | Longest of all agents' last pauses (ms) | 9.2, 14.2, 7.5 | 7.0, 12.9, 11.5 | 8.4, 9.2, 6.6 | 16.4, 8.7, 6.1 |
 
 In the second pair the hot agent lost 3.9 s on average, against 3.4; in the first 3.2, against 4.1. Its cut's age makes that second pair's difference: it was back after 2.1 s, against 2.2.
-The last run's worst idle and typical agents lost more than in any run of d18bb8b5 beside it. Neither a gain nor a cost shows beyond the spread of the runs. [Bursting agents on one disk](where-the-time-goes.md#bursts) are silent for longer.
+The last run's worst idle and typical agents lost more than in any run of d18bb8b5 beside it. Neither a gain nor a cost shows beyond the spread of the runs. [Bursting agents on one disk](where-the-time-went.md#bursts) are silent for longer.
 
 One C agent of 1 GiB also ran alone, with `--files 200MiB --windows 2`. Such short runs give a slowdown only to about five points.
 

@@ -66,7 +66,7 @@ A follower now has time for the actor's files as well, and stays while its cut i
 
 ### Keeping a follower
 
-Hot actors' cuts were still up to 56 s old, and some rebuilds took 12 to 23 s on idle successors. We ran a third of [that fleet](where-the-time-goes.md) with every step logged and goroutines dumped each second: 52 agents on six workers, one dying every 25 s.
+Hot actors' cuts were still up to 56 s old, and some rebuilds took 12 to 23 s on idle successors. We ran a third of [that fleet](where-the-time-went.md) with every step logged and goroutines dumped each second: 52 agents on six workers, one dying every 25 s.
 
 **Each death and each return dealt the followers of all busy actors anew,** often there and back within seconds. In 130 s, 24 busy actors changed followers 95 times on the own store and 195 on `--as-s3`, against 2 and 5 in a calm minute. About one change in eight was for a dead follower.
 A change cancels the delivery under way, and the next carries 1 to 2 GB. The slow rebuilds were reading from the store. On S3 a typical one took 0.2 to 1.0 s on a follower of over 25 s, 0.8 to 8.4 s on a newer one, and 2.6 to 20 s elsewhere.
@@ -88,7 +88,7 @@ Both rules then ran once on each store, in turn on the same machines, with four 
 | Lost: median, 90%, worst, s | 3.2, 8.7, 53 | 3.9, 18, 75 | 6.9, 20, 84 | 6.6, 17, 37 |
 
 **So the changes halved, but these runs show no gain in seconds.** On S3 only two deaths of each run had been measured when we ended it. An earlier run of the new rule, on other machines whose hosts withheld up to half of their cores, lost up to 153 s.
-On 18 workers and S3, hot and bursting actors changed followers 51 times with the rule and 84 without, and [lost less with it](where-the-time-goes.md#earlier-runs). But the hosts withheld more in the run without, so that proves no gain either.
+On 18 workers and S3, hot and bursting actors changed followers 51 times with the rule and 84 without, and [lost less with it](where-the-time-went.md#earlier-runs). But the hosts withheld more in the run without, so that proves no gain either.
 We had taken the churn for the main cause, and it was only one of several. The rest of the tail was this:
 
 - **The same actor meets a second death** 25 s after its first. Its upload, its load and its first cut on a busy successor can take that long.

@@ -69,7 +69,7 @@ ec093f4b has the deadline of 45 s for a takeover's upload, and the steadier foll
 - **The worst agent lost more in two pairs of three, and was silent for far longer in all three.** The target is 10 s. The third run of ec093f4b had a quiet host, so the host does not explain it.
 - Our limit of 330 s ended its second run during the agents' checks. They passed in the other five.
 - Five agents made their first lasting turn only after 50 to 52 s, and three of those went back by 31 to 36 s. That fits uploads that missed their 45 s and were given up, but we kept no logs. It is a known issue.
-- Version 6 commits a burst as it happens. Version 7 leaves it with the follower for up to 15 s, so a death sends gigabytes to the store at once, three times over, on the disk that the rebuilds use. With the store on tmpfs [both once lost 5 to 6 s](where-the-time-goes.md#bursts).
+- Version 6 commits a burst as it happens. Version 7 leaves it with the follower for up to 15 s, so a death sends gigabytes to the store at once, three times over, on the disk that the rebuilds use. With the store on tmpfs [both once lost 5 to 6 s](where-the-time-went.md#bursts).
 - Not tried: a bound on what all of a worker's actors may leave uncommitted, set by the store's measured speed.
 
 ## What we left as it is

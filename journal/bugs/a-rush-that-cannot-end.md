@@ -24,4 +24,4 @@ A model that read the fix found that the monitor was made ordinary early in a sw
 
 **Test.** `TestTheThreadThatEndsARushOutranksAllThatAreStillInIt` checks the priorities during a switch.
 
-With the fix, [two runs](../where-the-time-goes.md) of 18 such workers with fewer actors had one false death and eight. None of the five that we looked at had a worker that held every core.
+With the fix, [two runs](../where-the-time-went.md) of 18 such workers with fewer actors had one false death and eight. None of the five that we looked at had a worker that held every core.
