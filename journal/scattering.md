@@ -21,7 +21,7 @@ Every actor's record names its follower. A worker is judged by a list of faults,
 
 An actor leaves a working follower only for one with fewer faults, and the present one has slack in each measure. Each pace sees only siblings that are as busy, so the idle ones give way, and are the ones that cross zones.
 An owner changes one busy actor's follower at a time, until the new one has a cut, and none whose cuts are late or whose instance is under 30 s old. That replaces `burstTime`, `steadyTime`, `dealt` and `leavesAt`.
-A worker that follows under half of the mean is given idle actors.
+So when a hot actor loses its follower in a small zone, a quieter sibling may have to give up a working one. A worker that follows under half of the mean is given idle actors.
 
 ## Figures
 

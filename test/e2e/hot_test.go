@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -112,12 +111,13 @@ func TestAHotActorGoesOnFromItsFollowersCut(t *testing.T) {
 	if before.CheckpointAgeMS <= *before.FollowerAgeMS {
 		t.Errorf("a provisional cut is shown as saved: %+v", before)
 	}
-	a.c.Eventually(func() error { // The commit of the agent's growth may hold the newest cut for a moment.
-		if shown := a.c.Run("inspect", a.Name); !strings.Contains(shown, "On its follower:") {
-			return fmt.Errorf("no provisional cut is shown:\n%s", shown)
+	for shown := a.c.Run("inspect", a.Name); !strings.Contains(shown, "On its follower:"); shown = a.c.Run("inspect", a.Name) {
+		_, now := a.ahead()
+		if now.Generation == before.Generation { // Only the commit of the agent's growth may hold the newest cut for a moment.
+			t.Fatalf("no provisional cut is shown:\n%s", shown)
 		}
-		return nil
-	})
+		before = now
+	}
 	for _, fault := range [][2]string{{"wipe", "start"}, {"pause", "resume"}, {"isolate", "heal"}} {
 		owner := a.expectAdoption(func(owner string) { a.c.Run("fault", fault[0], owner) })
 		a.c.Run("fault", fault[1], owner)

@@ -173,7 +173,13 @@ func TestAWorkerThatPlacementPassesOverFollowsNobody(t *testing.T) {
 }
 
 func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
-	f := newFollowFleet(18, Config{})
+	t.Run("in other zones", func(t *testing.T) { comeAndGo(t, false) })
+	t.Run("near", func(t *testing.T) { comeAndGo(t, true) })
+}
+
+// comeAndGo lets an actor give its near follower up to a hot sibling that has lost its own.
+func comeAndGo(t *testing.T, near bool) {
+	f := newFollowFleet(18, Config{NearFollowers: near})
 	var all []*actor
 	for i := range 72 {
 		a := f.runOn(fmt.Sprint("w", i%18))
@@ -188,7 +194,9 @@ func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
 		}
 		f.round(after)
 		for a, n := range was {
-			if n.mayFollow() && n.Name != a.Follower {
+			displaces := func(o *actor) bool { return o.hot && o.at.node == a.at.node && o.Follower == n.Name }
+			givesWay := near && !a.hot && slices.ContainsFunc(all, displaces)
+			if n.mayFollow() && n.Name != a.Follower && !givesWay {
 				changes++
 			}
 		}
@@ -197,7 +205,7 @@ func TestWorkersThatComeAndGoChangeOnlyTheFollowersThatGo(t *testing.T) {
 	for _, n := range f.nodeList[:10] {
 		n.Cordoned = true
 		changes := needless(5 * time.Second)
-		n.Cordoned, n.Load = false, 0.8 // That is what ten saturated seconds make of an average of 0.7.
+		n.Cordoned, n.Load = false, 1
 		changes += needless(10 * time.Second)
 		n.Load = 0
 		if changes += needless(10 * time.Second); changes > 0 {

@@ -140,9 +140,14 @@ func TestANodeIsHeldBetweenTwoPodsOfItsWorker(t *testing.T) {
 }
 
 func TestANewWorkerJoinsOnlyWhereADrainWouldWaitForIt(t *testing.T) {
+	t.Run("under this leader", func(t *testing.T) { joinAroundDrains(t, false) })
+	t.Run("under an older one", func(t *testing.T) { joinAroundDrains(t, true) })
+}
+
+func joinAroundDrains(t *testing.T, olderLeader bool) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		r.worker.olderLeader = true
+		r.worker.olderLeader = olderLeader
 		expect := func(when string, admitted bool) {
 			t.Helper()
 			if _, err := r.Admit(t.Context(), "token"); (err == nil) != admitted || errors.Is(err, join.ErrRefused) {
@@ -154,10 +159,13 @@ func TestANewWorkerJoinsOnlyWhereADrainWouldWaitForIt(t *testing.T) {
 		expect("before the hold runs", false)
 		r.drain()
 		r.run(time.Minute)
-		expect("on a drained node", false)
+		expect("on a drained node", !olderLeader) // This leader has cordoned it ahead of its joining.
 		r.mark(noMark)
 		r.run(2 * time.Second)
 		expect("on a held node", true)
+		if !olderLeader { // A worker that joins during a drain is then cordoned, and gets no actor to wait for.
+			return
+		}
 
 		returned := r.drain() // The worker has its bundle, and Stet has yet to hear from it.
 		r.run(20 * time.Second)

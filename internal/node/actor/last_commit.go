@@ -50,7 +50,7 @@ func (in *saver) recordCommit(generation uint64, cutAt time.Time, cost string) <
 const notePatience = 2 * time.Second
 
 // recordCommitUnlessHung is recordCommit for a commit that has no change of the volume, so that the next worker can do without its note.
-// An actor that uses no file is then saved and moved while that disk hangs.
+// An actor that uses no file is then saved while that disk hangs.
 func (in *saver) recordCommitUnlessHung(generation uint64, cutAt time.Time, cost string) {
 	hung := in.recorded != nil && !chans.IsClosed(in.recorded)
 	done := in.recordCommit(generation, cutAt, cost)

@@ -8,7 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/heads"
 )
 
-func TestOnlyAMoveThatWouldBeSilentForLongIsSlowed(t *testing.T) {
+func TestAMoveIsSlowedOrStoppedByWhatItsRoundsLeave(t *testing.T) {
 	const ms, mb = time.Millisecond, 1 << 20
 	for _, c := range []struct {
 		name   string
