@@ -11,6 +11,8 @@
 | Is the result better than 13a1cdef's on the same machines? | The same | The same, with the builds swapped in three rounds, and three fleets of five workers for the crowded case |
 | What does it lose at the benchmark's full size? | The same | 18 workers and 24 store nodes for each kind of store |
 
+They took 460 core-hours.
+
 ## The changes
 
 Each page gives its changes' own gains and costs, and what failed. Several reached the fleet together, and have no gain of their own there.
@@ -74,3 +76,83 @@ Beside eight spinning threads with the worker's priority, a sleeper's rate rose 
 We suppose that agents there wait for the kernel, for rushes and for each other. It was not kept.
 
 ## In turn with version 7
+
+The builds swapped fleets in each of three rounds, and all had the same benchmark. 205b0362 lacks two later changes to what counts as hot, and to moves off a worker with five hot actors.
+No agent found its state wrong. One's check ran out of time with 13a1cdef.
+
+### Nine workers, as on S3
+
+Each fleet had twelve store nodes of 2 cores.
+
+    ACTORS=72 BURSTING=4 HOT_FILES=2048 DEATHS=9 DRAINED=2 AS_S3=true test/fleet/deaths.sh run DIR HOST START RESULTS LINK DISK
+
+| Build | Fleet, round | Failovers | Lost: weighted median and p99; the last | Silence: weighted median and p99 | Ordinary agents' median silence | Lost over 20 s | The busiest successor | Pauses over 100 ms | Cores withheld: mean, worst |
+|---|---|---|---|---|---|---|---|---|---|
+| 13a1cdef | A, 1 | 130 | 7.4, 121, 154 | 6.1, 40 | 5.9 | 37 | 13 of 14 | 694 | 0.7, 3.9 |
+| 13a1cdef | B, 2 | 133 | 6.4, 108, 125 | 5.2, 46 | 4.8 | 42 | 12 of 14 | 982 | 0.2, 0.4 |
+| 13a1cdef | A, 3 | 109 | 9.2, 120, 121 | 5.3, 30 | 5.2 | 40 | 9 of 10 | 985 | 0.4, 1.0 |
+| 205b0362 | B, 1 | 106 | 4.0, 24, 48 | 3.1, 23 | 3.0 | 5 | 3 of 9 | 72 | 0.4, 2.2 |
+| 205b0362 | A, 2 | 102 | 4.5, 63, 88 | 3.0, 18 | 3.0 | 9 | 5 of 15 | 63 | 0.6, 3.4 |
+| 205b0362 | B, 3 | 106 | 4.3, 29, 46 | 3.0, 14 | 3.0 | 5 | 3 of 9 | 25 | 0.4, 1.1 |
+
+**Every run of the new build lost less than every run of 13a1cdef,** so the regression since adeca46f did not outlive the changes, and we did not look for its commit. 13a1cdef had five false deaths, and the new build none.
+Rounds 2 and 3 ended with a drain of two workers. It took 88 and 112 s before, and 71 and 65 after. A typical agent's blackout fell from 1.3 and 1.4 s to 1.0 and 0.9, and the worst from 2.6 and 3.3 to 1.4 and 1.5.
+
+### Five crowded workers
+
+Each fleet had six store nodes of 3 cores, as Stet's own store, which ran short of room in some runs. Version 6 is d18bb8b5.
+
+    ACTORS=37 BURSTING=5 HOT_FILES=2048 DEATHS=5 PERIOD=40 DRAINED=0 WARM_UP=170 test/fleet/deaths.sh run DIR HOST START RESULTS LINK DISK
+
+| Build | Fleet, round | Failovers | Lost: weighted median and p99; the last | Silence: weighted median and p99 | Ordinary agents' median silence | Lost over 20 s | The busiest successor | Pauses over 100 ms | Cores withheld: mean, worst |
+|---|---|---|---|---|---|---|---|---|---|
+| Version 6 | E, 1 | 62 | 6.7, 59, 59 | 5.0, 31 | 4.9 | 16 | 8 of 13 | 260 | 0.4, 0.6 |
+| Version 6 | C, 2 | 70 | 6.8, 258, 288 | 4.3, 40 | 4.3 | 16 | 5 of 7 | 94 | 0.7, 1.8 |
+| Version 6 | D, 3 | 57 | 6.7, 110, 241 | 3.9, 41 | 3.8 | 20 | 15 of 17 | 202 | 1.0, 4.1 |
+| 13a1cdef | D, 1 | 72 | 7.3, 109, 202 | 5.0, 60 | 5.1 | 26 | 11 of 18 | 516 | 0.5, 1.5 |
+| 13a1cdef | E, 2 | 76 | 4.3, 79, 317 | 2.7, 31 | 2.7 | 20 | 5 of 9 | 249 | 0.3, 0.5 |
+| 13a1cdef | C, 3 | 78 | 4.5, 68, 130 | 3.2, 57 | 3.3 | 25 | 10 of 18 | 392 | 0.9, 2.7 |
+| 205b0362 | C, 1 | 63 | 3.9, 18, 292 | 3.1, 29 | 3.0 | 2 | 8 of 16 | 101 | 0.8, 2.6 |
+| 205b0362 | D, 2 | 56 | 5.2, 68, 221 | 3.1, 20 | 2.9 | 12 | 5 of 8 | 223 | 1.1, 4.5 |
+| 205b0362 | E, 3 | 64 | 4.3, 32, 56 | 2.4, 25 | 2.0 | 12 | 10 of 16 | 110 | 0.2, 0.5 |
+
+Ordinary agents are now silent for less long than with version 6. **The worst losses are no smaller.** In the first round a hot agent went back by 230 s: its follower did not store its cut in 45 s, and its only generation was from its start.
+With five workers in three zones, as few as three may follow an owner, so the bound allows two thirds.
+
+| Seconds until the last of 42 agents has its filled state | Off its worker | In the store |
+|---|---|---|
+| The limit: about 21 GB over five links of 200 MB/s, and 2.4 times that to the store | 21 | 70 |
+| Version 6 | 86, over 160, 154 | 154, over 160, 154 |
+| 13a1cdef | 77, 53, 64 | 109, 114, 92 |
+| 205b0362 | 50, 129, 45 | Over 165, 144, 95 |
+
+Twice the limit is missed, in two runs narrowly. **First saves reach the store later than with 13a1cdef,** since commits now yield to deliveries. That is also why the hot agent above had so old a generation. The run of 129 s had a worker that lacked 4.5 cores.
+
+### What saving costs
+
+13a1cdef and 48a48c69 ran in turn on 32 cores, with [the manual's commands](../docs/performance.md) side by side on cores of their own. The host withheld more from 13a1cdef's first two runs.
+
+| | 13a1cdef | 48a48c69 |
+|---|---|---|
+| Slowdown of a hot agent, % | 11.2, 8.5, 5.2 | 3.2, 4.6, 6.2 |
+| Of a typical one | 2.2, 4.0, 1.4 | 1.1, 1.6, 1.9 |
+| Thousandths of a core, for a hot agent alone | 4,391, 3,361, 3,652 | 2,843, 2,898, 3,174 |
+| For a typical one alone | 310, 189, 229 | 159, 157, 222 |
+| For each of 24 small typical ones | 49, 47, 26 | 43, 36, 37 |
+| For each of 24 idle ones | 11.2, 12.2, 9.0 | 14.6, 13.8, 11.3 |
+| Pauses of 24 busy agents on 4 cores, at p99, in ms | 39, 39, 25 | 30, 39, 37 |
+| The longest of a hot agent's few pauses | 7, 17, 16 | 19, 29, 20 |
+
+## The promises
+
+A model that had not written the code made four records with [`test/check`](../test/check/README.md), on fresh seeds and with hot or bursting actors: 511 faults on 205b0362 and 92 on af44690c, on both kinds of store, with 65,600 answers and 206 failovers.
+Nothing acknowledged was lost, and no state was torn. **Pauses broke their promise in all four,** with a p99 of 183 to 327 ms, on a machine with a load of 55 to 150. No quiet control was run.
+Checkpoints from inside, sleep, commands' output and tenants got no verdict. Of 224 listed promises, 37 were kept, 33 judged in part, and 153 untested.
+
+It found three bugs in the changes, which were fixed: a killed `cp` that had not begun its renames, a slow follower that was kept too long, and an actor that crawled through an outage in a move.
+These leads are open:
+
+- The last of those failed once more after its fix, at a load of 150, and then passed.
+- At a load of 220, an upgrade from 13a1cdef on `--as-s3` stopped running actors for a second twice, and left one silent. It was not repeated.
+- By reading, a command that begins while a live `cp` reconnects, between its input's end and its renames, ends that copy with an error.
+- In one drain on dfffdd85, a saturated target with two hot actors lost its lease.
