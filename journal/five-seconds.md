@@ -143,6 +143,24 @@ Twice the limit is missed, in two runs narrowly. **First saves reach the store l
 | Pauses of 24 busy agents on 4 cores, at p99, in ms | 39, 39, 25 | 30, 39, 37 |
 | The longest of a hot agent's few pauses | 7, 17, 16 | 19, 29, 20 |
 
+Idle agents looked a fifth dearer, so they ran again by themselves, with 205b0362: 19.6, 16.9 and 14.8 for 13a1cdef, against 18.0, 15.5 and 17.6. Six runs cannot exclude a tenth. A hot agent's longest pause was longer in all three pairs, from four to seven samples each.
+
+### Six bursting agents on one machine
+
+The builds ran in turn on 32 cores and one disk.
+
+    stet bench --actors 24 --memory 192MiB --files 64MiB --workloads c,node,python --bursting 6 --bandwidth 50MB --workers 4 --windows 0 --drains 0 --rest 20s --deaths 1
+
+| Each run's worst, in seconds | 13a1cdef | 205b0362 |
+|---|---|---|
+| A bursting agent lost | 79, 71, 7.3 | 4.7, **94**, 4.6 |
+| Its cut's age | 33, 25, 3.4 | 1.9, 39, 1.5 |
+| Its silence | 53, 46, 45 | 7.1, **over 60**, 33 |
+| Any other agent lost | 10, 8.3, 5.7 | 5.4, 5.2, 4.7 |
+
+**The target of 10 s is met in two runs, and the third broke the promise of 60 s:** two agents did not answer in that time, on a quiet host. Its logs were not kept, so we have neither its cause nor a test for it. [Earlier builds](where-the-time-went.md#bursts) did the same, when three copies of each burst stalled the store on that one disk.
+Our time limit ended both third runs before the agents' checks, and 13a1cdef's before its sixth bursting agent had figures. The failed run had no checks either.
+
 ## The promises
 
 A model that had not written the code made four records with [`test/check`](../test/check/README.md), on fresh seeds and with hot or bursting actors: 511 faults on 205b0362 and 92 on af44690c, on both kinds of store, with 65,600 answers and 206 failovers.
