@@ -27,7 +27,8 @@ On the own store the hosts withheld 0.2 of a worker's 8 cores on average, and 0.
 | Silence, likewise | | 1.7 and 6.0 | 3.0 and 14 |
 | Failovers; those of hot or bursting agents; those that lost 5 s or less | | 224; 23; 195 | 202; 23; 135 |
 
-Every failover has its figures. Two agents on S3 answered from another worker at once, and count as moved before the death. In both runs every agent's check of its state passed, and no living worker lost its lease.
+Every failover has its figures. Two agents on S3 answered from another worker at once, and count as moved before the death. The leader moved about 30 off overloaded workers in that run, and one that arrives in the 10 s before a death is not measured.
+In both runs every agent's check of its state passed, and no living worker lost its lease.
 
 The limit is computed. The lease takes 1.5 s. A GiB of memory costs 0.8 core-seconds and 2 GiB of page cache 3, which eight cores finish during the lease. A link that carries 1.1 GB/s keeps even a hot actor's cut about 0.1 s old.
 A hot actor is heard only after its backlog of about 1.3 GB has crossed that link once.
